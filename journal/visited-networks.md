@@ -71,6 +71,6 @@ The resolver cannot wait for a command, since it is needed for as long as the ho
 | Try the member first | The network can drop the tunnel, and then gets the query. |
 | Route ports 53 and 853 to the uplink, as before | Anything that is sent there leaves in clear, mesh names in streams too. |
 | Leave them in the tunnel, and have the agent ask the network | Chosen. Only well-formed queries for outside names leave. Sockets that are bound to the uplink, as systemd-resolved's are, go straight there. |
-| Keep the address for a machine that has ever answered this host | Chosen too. It is the only evidence that the network cannot forge. The agent's own look-ups still go to the network, so that it finds its relays. |
+| Keep the address for a machine whose DNS server this host has used | Chosen too. It is the only evidence that the network cannot forge. The agent's own look-ups still go to the network, so that it finds its relays. |
 
 What remains is a host's first query ever to a member whose address the network has given its resolver.

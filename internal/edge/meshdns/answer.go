@@ -100,8 +100,13 @@ func (s *Server) lookUp(ctx context.Context, q dns.Question) (_ node, ours bool)
 		}
 		return addressNode(zone, q.Name, s.find(ctx, labels[0])), true
 	case before > 0 && before == len(labels)-2:
-		return addressNode(zone, q.Name, s.find(ctx, strings.Join(labels[:before], "."))), true
-	case before >= 0 && s.search.Load().extends(labels, before+2):
+		name := strings.Join(labels[:before], ".")
+		found := s.find(ctx, name)
+		if !found.Address.IsValid() {
+			s.failed.note(name)
+		}
+		return addressNode(zone, q.Name, found), true
+	case before >= 0 && s.isSearched(ctx, labels, before):
 		return node{q.Name, nil, true}, true
 	}
 	return node{}, false

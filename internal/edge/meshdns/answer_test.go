@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -51,7 +52,7 @@ func (fewMachines) ByAddress(_ context.Context, address netip.Addr) (Finding, st
 
 func (fewMachines) Takes(address netip.Addr) bool { return trust.MeshPrefix.Contains(address) }
 
-const passedOn = -1
+const passedOn, timeout = -1, 2 * time.Second
 
 var questions = []struct {
 	name   string
@@ -78,7 +79,8 @@ var questions = []struct {
 	{"web1.example.com.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
 	{"com.short.mesh.internal.", dns.TypeA, dns.RcodeNameError, ""},
 	{"r1.mesh.internal.corp.example.", dns.TypeA, passedOn, ""},
-	{"wms.mesh.internal.example.com.", dns.TypeA, passedOn, ""},
+	{"www.mesh.internal.example.com.", dns.TypeA, passedOn, ""},
+	{"wms.mesh.internal.example.com.", dns.TypeA, dns.RcodeNameError, ""},
 	{"wms.", dns.TypeA, passedOn, ""},
 	{"7.0.64.100.in-addr.arpa.", dns.TypePTR, dns.RcodeSuccess, "wms.mesh.internal."},
 	{"9.0.64.100.in-addr.arpa.", dns.TypePTR, dns.RcodeSuccess, hashedName(trust.NameHashOf("com")) + "."},
@@ -93,7 +95,7 @@ var questions = []struct {
 }
 
 func newServer(t testing.TB, resolvers ...netip.AddrPort) *Server {
-	s := NewServer(fewMachines{}, Host{Resolvers: func() []netip.AddrPort { return resolvers }, Dial: new(net.Dialer).DialContext})
+	s := NewServer(fewMachines{}, Host{Resolvers: func() []netip.AddrPort { return resolvers }, Timeout: func() time.Duration { return timeout }, Dial: new(net.Dialer).DialContext})
 	s.SetSearch(Search{Domains: []string{"corp.example"}, Spared: []string{"r1.mesh.internal.corp.example", "com"}})
 	t.Cleanup(s.Close)
 	return s
@@ -115,6 +117,15 @@ func TestEachQuestionGetsItsAnswerAndNoneMayBeCached(t *testing.T) {
 			if record.Header().Ttl != 0 {
 				t.Errorf("%s may be cached", record)
 			}
+		}
+	}
+}
+
+func TestAMeshNameThatHasFailedIsDeniedWithAnyDomainAdded(t *testing.T) {
+	s := newServer(t)
+	for _, name := range []string{"gone.mesh.internal.", "gone.mesh.internal.apps.example."} {
+		if reply := s.answer(new(dns.Msg).SetQuestion(name, dns.TypeA)); reply == nil || reply.Rcode != dns.RcodeNameError {
+			t.Errorf("%s: %v", name, reply)
 		}
 	}
 }

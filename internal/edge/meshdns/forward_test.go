@@ -82,7 +82,7 @@ func TestAQueryThatAResolverSendsBackDoesNotGoRound(t *testing.T) {
 	s.serve(s.allBut(own), datagrams, streams)
 	conn := trusttest.Must(dns.Dial("udp", own.String()))
 	defer conn.Close()
-	if reply := askOn(conn, "a.example."); reply.Rcode != dns.RcodeServerFailure || rounds.Load() > 2 {
+	if reply := askOn(conn, "a.example."); reply.Rcode != dns.RcodeServerFailure || rounds.Load() > 3 { // it is sent once, and again after each of two turns
 		t.Errorf("after %d rounds:\n%s", rounds.Load(), reply)
 	}
 }
@@ -108,6 +108,15 @@ func TestTheForwarderFallsBackAsTheCLibraryDoes(t *testing.T) {
 	t.Parallel()
 	const sound = dns.RcodeYXDomain
 	quick := func(code int) netip.AddrPort { return answering(t, code, 0) }
+	var asked atomic.Int32
+	lossy := startResolver(t, func(w dns.ResponseWriter, query *dns.Msg) {
+		if asked.Add(1) > 1 {
+			_ = w.WriteMsg(new(dns.Msg).SetRcode(query, sound))
+		}
+	})
+	if reply := askOn(forwarderTo(t, "udp", lossy), "a.example."); reply.Rcode != sound {
+		t.Errorf("a lost query:\n%s", reply)
+	}
 	for name, c := range map[string]struct {
 		resolvers []netip.AddrPort
 		want      int
@@ -115,11 +124,13 @@ func TestTheForwarderFallsBackAsTheCLibraryDoes(t *testing.T) {
 		"three kinds of failure": {[]netip.AddrPort{quick(dns.RcodeRefused), quick(dns.RcodeServerFailure), quick(dns.RcodeNotImplemented), quick(sound)}, sound},
 		"a denial is final":      {[]netip.AddrPort{quick(dns.RcodeNameError), quick(sound)}, dns.RcodeNameError},
 		"all refuse":             {[]netip.AddrPort{quick(dns.RcodeRefused), quick(dns.RcodeRefused)}, dns.RcodeRefused},
-		"a late answer":          {[]netip.AddrPort{answering(t, sound, turn+time.Second), quick(dns.RcodeRefused)}, sound},
+		"a late answer":          {[]netip.AddrPort{answering(t, sound, timeout), quick(dns.RcodeRefused)}, sound},
 		"a silent resolver":      {[]netip.AddrPort{startResolver(t, func(dns.ResponseWriter, *dns.Msg) {}), quick(sound)}, sound},
 	} {
-		if reply := askOn(forwarderTo(t, "udp", c.resolvers...), "a.example."); reply.Rcode != c.want {
-			t.Errorf("%s:\n%s", name, reply)
+		for _, network := range []string{"udp", "tcp"} {
+			if reply := askOn(forwarderTo(t, network, c.resolvers...), "a.example."); reply.Rcode != c.want {
+				t.Errorf("%s, by %s:\n%s", name, network, reply)
+			}
 		}
 	}
 }

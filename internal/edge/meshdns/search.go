@@ -1,8 +1,11 @@
 package meshdns
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"meshlock/internal/edge/tunnel/kernel"
 )
@@ -28,7 +31,42 @@ func (s Search) Names() kernel.Names {
 	return names
 }
 
-// extends reports whether the labels are a mesh name with one of the Domains added, given where the mesh's name ends.
-func (s Search) extends(labels []string, end int) bool {
-	return slices.Contains(s.Domains, strings.Join(labels[end:], ".")) && !slices.Contains(s.Spared, strings.Join(labels, "."))
+// isSearched reports whether a program has added a domain to a mesh name, given how many labels precede the Domain.
+// A container may have a list of its own. That shows only in that the mesh name is a member's, or has just failed.
+func (s *Server) isSearched(ctx context.Context, labels []string, before int) bool {
+	search, name := s.search.Load(), strings.Join(labels[:before], ".")
+	if slices.Contains(search.Spared, strings.Join(labels, ".")) {
+		return false
+	}
+	return slices.Contains(search.Domains, strings.Join(labels[before+2:], ".")) || s.failed.has(name) || s.find(ctx, name).Address.IsValid()
+}
+
+// failures are the latest mesh names that gave no address, without the Domain.
+type failures struct {
+	mu     sync.Mutex
+	latest [256]struct {
+		name string
+		at   time.Time
+	}
+	next uint8
+}
+
+func (f *failures) note(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.latest[f.next].name, f.latest[f.next].at = name, time.Now()
+	f.next++
+}
+
+// has goes back as long as a program may take for its search list.
+func (f *failures) has(name string) bool {
+	const searchTime = 30 * time.Second
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, failure := range f.latest {
+		if failure.name == name && time.Since(failure.at) < searchTime {
+			return true
+		}
+	}
+	return false
 }

@@ -32,7 +32,9 @@ const (
 type Host struct {
 	// Resolvers returns the host's, in their order.
 	Resolvers func() []netip.AddrPort
-	Dial      func(ctx context.Context, network, address string) (net.Conn, error)
+	// Timeout returns how long its programs wait for one of them.
+	Timeout func() time.Duration
+	Dial    func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // A Server answers from a Source. All that it opens is closed when its context ends.
@@ -41,6 +43,7 @@ type Server struct {
 	source             Source
 	host               Host
 	search             atomic.Pointer[Search]
+	failed             failures
 	waiting, forwarded *semaphore.Weighted
 	flights            singleflight.Group
 	// sockets are those that Close must not return without closing.
@@ -139,7 +142,7 @@ func (s *Server) handleDatagram(d datagram, next onward) []byte {
 	answer, err := []byte(nil), errBusy
 	if s.forwarded.TryAcquire(1) {
 		defer s.forwarded.Release(1)
-		answer, err = s.forward(d.query, next())
+		answer, err = s.forward("udp", d.query, next())
 	}
 	if err != nil {
 		return packed(replyTo(query, dns.RcodeServerFailure))
@@ -157,27 +160,29 @@ func (s *Server) serveStreams(next onward, streams net.Listener) {
 		if conn, err := streams.Accept(); err != nil {
 			time.Sleep(faultPause)
 		} else {
-			go s.serveStream(&relay{server: s, resolvers: next(), client: &dns.Conn{Conn: conn}})
+			go s.serveStream(next, &dns.Conn{Conn: conn})
 		}
 	}
 }
 
-func (s *Server) serveStream(r *relay) {
-	defer r.close()
-	defer context.AfterFunc(s.ctx, func() { r.client.Close() })()
+// serveStream closes a stream if no resolver answers. The C library would take a failure in an answer as final, but tries its next resolver after that.
+func (s *Server) serveStream(next onward, client *dns.Conn) {
+	defer client.Close()
+	defer context.AfterFunc(s.ctx, func() { client.Close() })()
 	for {
-		_ = r.client.SetDeadline(time.Now().Add(idleLimit)) // a broken stream fails the read
-		data, err := r.client.ReadMsgHeader(nil)
+		_ = client.SetDeadline(time.Now().Add(idleLimit)) // a broken stream fails the read
+		data, err := client.ReadMsgHeader(nil)
 		query := queryIn(data)
 		if err != nil || query == nil {
 			return
 		}
 		if reply := s.answer(query); reply != nil {
-			err = r.client.WriteMsg(reply)
-		} else {
-			err = r.send(data)
+			data = packed(reply)
+		} else if data, err = s.forward("tcp", data, next()); err != nil {
+			return
 		}
-		if err != nil { // the C library would take a failure in an answer as final, but tries its next resolver after this
+		_ = client.SetDeadline(time.Now().Add(idleLimit))
+		if _, err := client.Write(data); err != nil {
 			return
 		}
 	}

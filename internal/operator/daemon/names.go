@@ -62,7 +62,7 @@ func (d *agentDaemon) serveNames(plan *meshPlan, device *kernel.Device) (_ *name
 	if !plan.dns.off {
 		answers = source
 	}
-	n := &nameService{server: meshdns.NewServer(answers, meshdns.Host{Resolvers: listedResolvers, Dial: dialResolver}), stop: func() {}}
+	n := &nameService{server: meshdns.NewServer(answers, meshdns.Host{Resolvers: listedResolvers, Timeout: resolverTimeout, Dial: dialResolver}), stop: func() {}}
 	n.unregistered.Store(new(meshdns.ErrNoResolved))
 	n.unproved.Store(&errNotTried)
 	if plan.dns.local.IsValid() {
@@ -85,19 +85,20 @@ func (d *agentDaemon) serveNames(plan *meshPlan, device *kernel.Device) (_ *name
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan struct{})
 	n.stop = func() { cancel(); <-ended }
-	go func() { defer close(ended); n.follow(ctx, source, plan.tun) }()
+	go func() { defer close(ended); n.follow(ctx, source, device) }()
 	return n, nil
 }
 
 // follow keeps up with the host's resolvers.
-func (n *nameService) follow(ctx context.Context, source nameSource, device string) {
+func (n *nameService) follow(ctx context.Context, source nameSource, device *kernel.Device) {
 	var search meshdns.Search
+	var newGuests <-chan struct{}
 	probe := prober{result: &n.unproved}
 	for watch, pause := watchResolvers(ctx), firstPause; ctx.Err() == nil; {
 		watch.renew()
 		turn, cancel := context.WithTimeout(ctx, namesInterval)
 		if n.tapped {
-			n.unregistered.Store(new(meshdns.Register(turn, device)))
+			n.unregistered.Store(new(meshdns.Register(turn, source.plan.tun)))
 		}
 		if needed, err := source.needed(turn); err == nil && len(needed) > 0 {
 			search = meshdns.Search{Domains: searchedDomains(), Spared: needed}
@@ -107,6 +108,7 @@ func (n *nameService) follow(ctx context.Context, source nameSource, device stri
 		if n.diversion != nil {
 			names := search.Names()
 			names.HideReverse = *n.unregistered.Load() == nil
+			names.Guests, newGuests = device.Guests()
 			if err := n.diversion.Take(names); err != nil {
 				source.daemon.Log.Warn("cannot yet keep the mesh's names from the host's search list", "error", err)
 			}
@@ -116,6 +118,7 @@ func (n *nameService) follow(ctx context.Context, source nameSource, device stri
 		}
 		select {
 		case <-ctx.Done():
+		case <-newGuests:
 		case <-watch.changed:
 			probe.skips = 0
 		case <-time.After(pause):

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -41,6 +42,15 @@ func listedResolvers() (found []netip.AddrPort) {
 		found = append(found, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), dnsPort))
 	}
 	return found
+}
+
+// resolverTimeout returns how long programs wait for one resolver, within the C library's limits.
+func resolverTimeout() time.Duration {
+	seconds := 5
+	for _, option := range settingsOf(resolverFiles[:1], "options") {
+		_, _ = fmt.Sscanf(option, "timeout:%d", &seconds) // any other option leaves it
+	}
+	return time.Duration(min(max(seconds, 1), 30)) * time.Second
 }
 
 // settingsOf returns the words that follow some keys in resolvers' files.

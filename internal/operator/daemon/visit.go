@@ -124,6 +124,12 @@ func (v *visit) troubles(stale bool) (troubles []control.Trouble) {
 		troubles = append(troubles, control.Trouble{Check: checkRange, Next: "reach that machine by another port, or from another network", Detail: fmt.Sprintf(
 			"the network on %s has a resolver or a login page at a machine's mesh address, so %s lead to that network, in clear", v.uplink.Device, strings.Join(taken, ", "))})
 	}
+	for _, ip := range v.networksResolvers() {
+		if !slices.Contains(v.standIns(), ip) {
+			troubles = append(troubles, control.Trouble{Check: checkRange, Next: "if outside names fail, name another resolver, or run `meshlock agent login-page`", Detail: fmt.Sprintf(
+				"the network on %s has a resolver at %s, but this host uses a machine's there, so that machine gets the queries", v.uplink.Device, ip)})
+		}
+	}
 	if stale && !v.loggingIn {
 		troubles = append(troubles, control.Trouble{Check: checkRange, Next: "meshlock agent login-page", Detail: fmt.Sprintf(
 			"the network on %s uses the mesh's addresses; if it has a login page, that opens only after `meshlock agent login-page`", v.uplink.Device)})
@@ -137,8 +143,10 @@ type visitor struct {
 	tap    *meshdns.Tap
 	log    *slog.Logger
 	// takes reports whether an address is routed to the mesh.
-	takes    func(netip.Addr) bool
-	used     *usedServers
+	takes func(netip.Addr) bool
+	used  *usedServers
+	// checking says that the files are being read for an answer.
+	checking atomic.Bool
 	givenOut atomic.Uint32
 	latest   atomic.Pointer[visit]
 	// advanced has a value once there is another head.
@@ -151,10 +159,26 @@ func startVisitor(device *kernel.Device, tap *meshdns.Tap, plan *meshPlan, dir h
 	ctx, cancel := context.WithCancel(context.Background())
 	v := &visitor{device: device, tap: tap, log: log, takes: plan.takes, used: keepUsedServers(ctx, dir.Path(usedServersFile), log),
 		advanced: make(chan struct{}, 1), logins: make(chan login), stop: cancel}
-	device.OnAnswer(v.used.answered)
 	v.latest.Store(&visit{givenOut: likelySlots})
+	device.OnAnswer(v.answered)
 	go v.run(ctx)
 	return v
+}
+
+// answered takes an answer from a machine's port. One to a query that was meant for a network's resolver, as during a move,
+// does not show that programs use that machine. Only the host's files can tell for an address that is new, and packets must not wait for those.
+func (v *visitor) answered(server netip.AddrPort) {
+	switch ip, last := server.Addr(), v.latest.Load(); {
+	case server.Port() != dnsPort, slices.Contains(last.meshResolvers, ip) && !slices.Contains(last.leased, ip):
+		v.used.answered(server)
+	case !slices.Contains(last.resolvers, ip) && !v.used.has(ip, dnsPort) && v.checking.CompareAndSwap(false, true):
+		go func() {
+			defer v.checking.Store(false)
+			if !slices.Contains(hostResolvers(), ip) {
+				v.used.answered(server)
+			}
+		}()
+	}
 }
 
 // sawHead notes the last address that has been given out. Once the addresses have wrapped, the highest stands.

@@ -74,8 +74,8 @@ type Device struct {
 	// arrivals keeps packets from the host while connections are restored, when it would reset them.
 	arrivals sync.RWMutex
 	// stopKeeping undoes Keep.
-	stopKeeping func()
-	moved       chan struct{}
+	stopKeeping      func()
+	moved, newGuests chan struct{}
 
 	mu      sync.Mutex // held by reconcile
 	index   int
@@ -97,7 +97,7 @@ type Device struct {
 // ends, and mesh addresses are unreachable from then on. The excluded parts of
 // the mesh's range are left to the host's own routes.
 func Open(name string, exclude ...netip.Prefix) (*Device, error) {
-	d := &Device{config: config{name: name, exclude: exclude}, stopKeeping: func() {}, moved: make(chan struct{}, 1)}
+	d := &Device{config: config{name: name, exclude: exclude}, stopKeeping: func() {}, moved: make(chan struct{}, 1), newGuests: make(chan struct{}, 1)}
 	d.Recall("")
 	d.links.Store(new([]int))
 	err := d.create()
@@ -225,7 +225,9 @@ func (d *Device) keepFence() (fenced bool) {
 	if d.ports.failure != nil {
 		admitted = nil
 	}
-	err := d.config.orWithoutRewriting(func() error { return d.owner.keep(d.config.chains(d.address, admitted...)) })
+	err := d.config.orWithoutRewriting(func() error {
+		return d.owner.keep(append(d.config.chains(d.address, admitted...), d.config.spared.marking()))
+	})
 	d.fenceFailure = cmp.Or(err, keepStanding(d.config.chains(d.address, admitted...))) // both run, whichever fails
 	d.publishHealth()
 	return err == nil

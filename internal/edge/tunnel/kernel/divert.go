@@ -114,10 +114,12 @@ func (d *Diversion) chains() []chain {
 	beforeNAT, last := *nftables.ChainPriorityNATDest-1, *nftables.ChainPrioritySELinuxLast+10
 	return []chain{
 		plainChain("swap", ipVersions[0].swapping(), ipVersions[1].swapping()),
-		plainChain("pick", append(isFor(d.Server), decide(expr.VerdictReturn)...), append(slices.Clone(isTCP), jumpTo(namesChain)...),
-			slices.Concat(isUDP, hasMasked(dnsFlagsAt, []byte{0x80, 0, 0xff, 0xff}, []byte{0, 0, 0, 1}), jumpTo(namesChain))), // one question, and no answer
+		plainChain("pick", append(isFor(d.Server), decide(expr.VerdictReturn)...),
+			slices.Concat(isTCP, beginsUpdate(tcpHeader), decide(expr.VerdictReturn)), slices.Concat(isTCP, beginsUpdate(tcpHeader+timestamps), decide(expr.VerdictReturn)),
+			append(slices.Clone(isTCP), jumpTo(namesChain)...),
+			slices.Concat(isUDP, hasMasked(dnsFlagsAt, []byte{0xf8, 0, 0xff, 0xff}, []byte{0, 0, 0, 1}), jumpTo(namesChain))), // a plain query, with one question
 		// A resolver on this host would pass the mesh's answers on to whoever asks it.
-		plainChain("strangers", jumpTo("pick"), jumpTo(reverseChain), reset,
+		plainChain("strangers", jumpTo(guestsChain), jumpTo("pick"), jumpTo(reverseChain), reset,
 			append(slices.Clone(isPicked), &expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_PORT_UNREACH})),
 		hooked("answer", nftables.ChainTypeRoute, nftables.ChainHookOutput, *nftables.ChainPriorityRaw-10,
 			slices.Concat(isUDP, hasPort(sourcePortAt, d.Port), copying(carriedAt, sourcePortAt, 2), writing(carriedAt, 1), setPriority(answering), swap)),
@@ -131,6 +133,12 @@ func (d *Diversion) chains() []chain {
 			slices.Concat(isUDP, hasPort(destinationPortAt, d.Port), fromOutside, decide(expr.VerdictDrop)),
 			slices.Concat(isPicked, isUDP, copying(destinationPortAt, carriedAt, 4), writing(destinationPortAt, d.Port), swap)),
 	}
+}
+
+// beginsUpdate matches a segment with a header of some length that begins an update or a notification, whose records may name members.
+func beginsUpdate(header uint32) []expr.Any {
+	const lengthAt, opcodeAt = 12, 4
+	return append(hasMasked(lengthAt, []byte{0xf0}, []byte{byte(header << 2)}), hasMasked(header+opcodeAt, []byte{0xf0}, []byte{0x20})...)
 }
 
 func plainChain(name string, rules ...[]expr.Any) chain {

@@ -85,7 +85,7 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 	in, out := passing(expr.MetaKeyIIFNAME), passing(expr.MetaKeyOIFNAME)
 	if own.IsValid() {
 		for _, guest := range guests {
-			in = append(in, slices.Concat(isInterface(expr.MetaKeyIIFNAME, guest.bridge), between(source, guest.first, guest.last), decide(expr.VerdictAccept)))
+			in = append(in, guest.passing())
 		}
 		in = append(in, inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop))
 	}
@@ -96,7 +96,9 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 		out = append(out, inRange(destination, excluded, expr.VerdictAccept))
 	}
 	answers, calls := c.spared.fenceRules()
-	out = append(out, calls...)
+	if len(calls) > 0 {
+		out = append(out, append(hasPriority(leaving), decide(expr.VerdictAccept)...))
+	}
 	in = append(slices.Concat(in, answers, c.routersErrors()), inRange(source, trust.MeshPrefix, expr.VerdictDrop))
 	return []chain{
 		{nftables.Chain{Name: "fence-first", Hooknum: nftables.ChainHookPrerouting, Priority: beforeJoining}, in},
@@ -107,6 +109,10 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 			append(out, inRange(destination, trust.MeshPrefix, expr.VerdictDrop)),
 		},
 	}
+}
+
+func (g guestRange) passing() []expr.Any {
+	return slices.Concat(isInterface(expr.MetaKeyIIFNAME, g.bridge), between(source, g.first, g.last), decide(expr.VerdictAccept))
 }
 
 // anonymousRouter is the address that RFC 7600 gives to the ICMP errors of a router that has no usable one.

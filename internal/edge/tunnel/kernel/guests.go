@@ -79,6 +79,7 @@ func (d *Device) lookForGuests() (settled bool) {
 	}
 	d.guests = found
 	d.keepFence()
+	nudge(d.newGuests)
 	return !lookedInside && d.fenceFailure == nil
 }
 

@@ -16,19 +16,33 @@ type Names struct {
 	Domains, Spared []string
 	// HideReverse says that the host's resolver can turn mesh addresses into names, which other hosts must not ask it to.
 	HideReverse bool
+	// Guests may ask that resolver what the host's programs may.
+	Guests Guests
+}
+
+// Guests are the host's own containers and virtual machines.
+type Guests struct{ ranges []guestRange }
+
+// Guests returns those that the last look has found, and a channel that has a value once there may be others.
+func (d *Device) Guests() (Guests, <-chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return Guests{d.guests.ranges}, d.newGuests
 }
 
 const (
-	namesChain, reverseChain = "names", "reverse"
+	namesChain, reverseChain, guestsChain = "names", "reverse", "guests"
 	// deepestDomain is how far into a name a domain is looked for. No machine's name takes over half of that, which leaves room for a TCP header.
 	deepestDomain = 2 * (trust.MaxName + 1)
 	// widest is how many bytes nftables compares at once.
 	widest = 16
+	// These are the usual lengths in a TCP header.
+	tcpHeader, timestamps = 20, 12
 )
 
 // chains give a query for one of the names the priority picked. They take many rules, since nftables compares only at fixed offsets.
 func (n Names) chains() []chain {
-	var names, reverse [][]expr.Any
+	var names, reverse, guests [][]expr.Any
 	for _, name := range n.Spared {
 		for _, at := range questionOffsets() {
 			names = append(names, append(hasName(at, name), decide(expr.VerdictReturn)...))
@@ -42,12 +56,15 @@ func (n Names) chains() []chain {
 	if n.HideReverse {
 		reverse = pickingReverse()
 	}
-	return []chain{plainChain(namesChain, names...), plainChain(reverseChain, reverse...)}
+	for _, guest := range n.Guests.ranges {
+		guests = append(guests, slices.Concat(ipVersions[0].matches(), guest.passing()))
+	}
+	return []chain{plainChain(namesChain, names...), plainChain(reverseChain, reverse...), plainChain(guestsChain, guests...)}
 }
 
 // questionOffsets are where a name begins in a datagram, and in the first segment of a stream without and with timestamps.
 func questionOffsets() []uint32 {
-	const tcpHeader, timestamps, lengthAndDNSHeader = 20, 12, 14
+	const lengthAndDNSHeader = 14
 	return []uint32{questionAt, tcpHeader + lengthAndDNSHeader, tcpHeader + timestamps + lengthAndDNSHeader}
 }
 

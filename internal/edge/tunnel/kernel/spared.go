@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -67,10 +68,15 @@ func (d *Device) noteUplink(now Uplink) {
 	if now != d.uplink {
 		d.uplink = now
 		d.publishHealth()
-		select {
-		case d.moved <- struct{}{}:
-		default:
-		}
+		nudge(d.moved)
+	}
+}
+
+// nudge leaves a value in a channel, unless one is there.
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }
 
@@ -172,7 +178,16 @@ func LastOf(p netip.Prefix) netip.Addr {
 	return ipOf(binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(p.Addr().AsSlice())|^uint32(0)>>p.Bits()))
 }
 
-// fenceRules let out what is sent to the services, and let in only what may be an answer.
+// leaving is the priority of a packet for a spared service. Only the table that goes with the process gives it, so a crash leaves no hole in the fence.
+const leaving = 0x7411_0010
+
+// marking is that table's chain for it.
+func (s spared) marking() chain {
+	_, out := s.fenceRules()
+	return chain{nftables.Chain{Name: "spare", Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityRef(*nftables.ChainPriorityFilter - 1)}, out}
+}
+
+// fenceRules mark what is sent to the services, and let in only what may be an answer.
 func (s spared) fenceRules() (in, out [][]expr.Any) {
 	const sourcePort, destinationPort, firstClientPort = 0, 2, 1024
 	port := func(offset uint32, comparison expr.CmpOp, number uint16) []expr.Any {
@@ -201,7 +216,7 @@ func (s spared) fenceRules() (in, out [][]expr.Any) {
 			return rule
 		}
 		in = append(in, slices.Concat(match(expr.MetaKeyIIFNAME, source, sourcePort), answers[service.Protocol], decide(expr.VerdictAccept)))
-		out = append(out, slices.Concat(match(expr.MetaKeyOIFNAME, destination, destinationPort), decide(expr.VerdictAccept)))
+		out = append(out, slices.Concat(match(expr.MetaKeyOIFNAME, destination, destinationPort), setPriority(leaving)))
 	}
 	return in, out
 }
