@@ -151,7 +151,7 @@ func (r *race) watch(d time.Duration) {
 func (r *race) check() {
 	witness := r.machines[0].agent
 	for _, m := range r.victims {
-		refuses := witness.Blocklist().Refuses(m.tunnel.own) != nil || witness.Head().Gone(m.tunnel.own.Target()) ||
+		refuses := witness.Blocklist().Refuses(m.tunnel.own) != nil || witness.Head().Gone(m.tunnel.own.Target()) || witness.Head().Standing(m.slot()).Suspended() ||
 			witness.Head().Authority().Honours(m.tunnel.own) != nil && !r.kept(m)
 		if !refuses && r.refused[m] && r.kept(m) && r.newest().slots[m.slot()].voucher != r.suspect.id && m.tunnel.own.Admitted > 1 {
 			r.spared, r.refused[m] = append(r.spared, m), false

@@ -70,6 +70,8 @@ func (a *Approver) take(p *proposal.Proposal, approve bool) (*shelf.Held, error)
 	if approve && merged.Missing() > 0 {
 		if id, listed := merged.Authority().Find(a.view.SigningKey); listed && a.cancelled(merged, id) {
 			return nil, ErrCancelled
+		} else if listed && a.distrusts(merged, id) {
+			return nil, trust.ErrSignerSuspended
 		}
 		if err := merged.Approve(a.cfg.Key); err != nil {
 			return nil, err
