@@ -22,3 +22,10 @@ func (t *Tunnel) PatienceWith(peer netip.Addr) time.Duration {
 	_, silence := t.routes[peer].patience(time.Now())
 	return silence
 }
+
+// LastProbeOf returns when a peer was last pinged for its silence.
+func (t *Tunnel) LastProbeOf(peer netip.Addr) time.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.routes[peer].probed
+}

@@ -378,13 +378,13 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 		t.dropHeld(r)
 		return t.reviewQuiet(r, now)
 	}
-	if now.Sub(r.asked) < probeAfter {
-		t.wake(r, r.asked.Add(probeAfter))
+	probeEvery, silence := r.patience(now)
+	if now.Sub(r.asked) < probeEvery {
+		t.wake(r, r.asked.Add(probeEvery))
 		return nil
 	}
 	// After a pause of this process, a ping still gets its time to be answered.
 	probedSince := r.probed.After(r.asked)
-	probeEvery, silence := r.patience(now)
 	if now.Sub(r.probed) >= probeEvery || !probedSince {
 		t.probe(r)
 	}
@@ -403,12 +403,12 @@ func (t *Tunnel) reviewUnanswered(r *route, now time.Time) func(netip.Addr) {
 }
 
 // patience goes by the path's own round trips. On a full line both ends would otherwise
-// take every session for a dead one, and begin again.
+// ping for every packet, take every session for a dead one, and begin again.
 func (r *route) patience(now time.Time) (probeEvery, silence time.Duration) {
 	if now.Sub(r.measured) > youngFor {
 		return probeAfter, silentAfter
 	}
-	return min(max(probeAfter, r.roundTrip), silentAfter), min(max(silentAfter, probeAfter+3*r.roundTrip), longestSilence)
+	return min(max(probeAfter, r.roundTrip*3/2), silentAfter), min(max(silentAfter, probeAfter+3*r.roundTrip), longestSilence)
 }
 
 func (t *Tunnel) reviewQuiet(r *route, now time.Time) func(netip.Addr) {

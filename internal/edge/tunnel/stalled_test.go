@@ -43,3 +43,23 @@ func TestOneUnansweredPacketOnASlowPathHasThePeerCalledSilent(t *testing.T) {
 	}
 	t.Error("the packet was dropped, and nobody was told")
 }
+
+// Pings that leave before any answer could have come only add to the load that has made the path slow.
+func TestAPeerOnASlowPathIsPingedOnlyOnceItsAnswerIsOverdue(t *testing.T) {
+	t.Parallel()
+	const roundTrip = time.Second
+	a, b := newMachine(t, 1, tunnel.Config{Network: slowPath{delay: roundTrip}}), newMachine(t, 2, tunnel.Config{})
+	b.Peer.RoundTrip = roundTrip
+	tunneltest.Contact(a.End, b.End)
+	exchange(a, b)
+	b.Close()
+	time.Sleep(50 * time.Millisecond)
+	sent := time.Now()
+	edgetest.Eventually(t, "a ping", func() bool {
+		a.send(b, "unanswered")
+		return a.LastProbeOf(b.Peer.Address).After(sent)
+	})
+	if after := a.LastProbeOf(b.Peer.Address).Sub(sent); after < roundTrip {
+		t.Errorf("it was pinged after %v", after)
+	}
+}
