@@ -274,6 +274,7 @@ func (m *Meetings) respond(from arrival) (decline []byte, a *answer, write func(
 	}
 	a = &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime()}
 	m.keep(id, a)
+	m.queue.awaited++
 	answer := in.Prepare(own)
 	return nil, a, func() { a.datagram, a.channel = answer() }
 }

@@ -17,7 +17,7 @@ const (
 	// Most of what a caller costs comes after its Confirm, and is WireGuard's work or a program's. That shows only in how long the machine's own work waits.
 	// While that is swampedAfter or more, it answers one Call for each such wait.
 	swampedAfter = resendAfter
-	// Once a caller has waited for overloadedAfter, the machine does nothing for peers that may have gone.
+	// Once a caller has waited for overloadedAfter, the machine does little for peers that may have gone.
 	overloadedAfter = time.Second
 	// An Answer is cheap beside its Confirm. So for one round trip only maxAwaited go out, whose Confirms all fit in the tunnel's queue.
 	maxAwaited = 768
@@ -108,7 +108,7 @@ func (m *Meetings) serveBatch(most int) int {
 		most = 1
 	}
 	batch := m.nextCalls(&q.calls, min(most, m.roomForAnswers()))
-	if q.awaited += len(batch); len(batch) == 0 && !m.busy() {
+	if len(batch) == 0 && !m.busy() {
 		batch = m.nextCalls(&q.repeats, 1)
 	}
 	if q.swamped && len(batch) > 0 {

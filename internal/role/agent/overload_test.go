@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"meshlock/internal/protocol/circuit/lane"
+	"meshlock/internal/protocol/meet/greeting"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
@@ -188,6 +190,7 @@ func (c *crowd) revokeLater(wait time.Duration, slowest *time.Duration) {
 func (c *crowd) overload(fits int, callee func() *site) {
 	const lasting = 12 * time.Second
 	calm := c.load(5*time.Second, fits, callee)
+	c.load(2*time.Second, fits/2, callee) // so that the rush passes none of those
 	var stored time.Duration
 	for i := range 4 {
 		c.revokeLater(time.Duration(i+1)*lasting/5, &stored)
@@ -234,5 +237,38 @@ func TestAServerAtThreeTimesItsLoadServesWhatFitsAndTakesDenialsFirst(t *testing
 func TestRelaysAtThreeTimesTheirLoadJoinWhatFitsAndTakeDenialsFirst(t *testing.T) {
 	c := newCrowd(t, 4, 20, nil)
 	c.slowDown(150, c.relays...)
-	c.overload(45, c.anyone)
+	c.overload(48, c.anyone)
+}
+
+func TestAnOverloadedServerPartsWithSilentPeersAndCallsFewOfThem(t *testing.T) {
+	c := newCrowd(t, 2, 100, nil)
+	gone, stays := c.callers[:20], c.callers[20]
+	c.callers = c.callers[21:]
+	c.slowDown(200, c.server)
+	for _, s := range append(slices.Clone(gone), stays) {
+		c.stream(s, c.server, time.Second)
+	}
+	for _, s := range gone {
+		s.m.node.PowerOff()
+	}
+	for second := range time.Duration(6) {
+		c.world.After((3+second)*time.Second, func() {
+			for _, s := range append(slices.Clone(gone), stays) {
+				c.server.events.Silent(s.address)
+			}
+			stays.sendPacket(c.server)
+		})
+	}
+	calls := map[greeting.ID]bool{}
+	c.passes = func(from *site, _ netip.AddrPort, datagram []byte) bool {
+		if from == c.server && lane.TypeOf(datagram) == lane.Call {
+			calls[greeting.IDOf(datagram)] = true
+		}
+		return true
+	}
+	c.load(9*time.Second, 20, func() *site { return c.server })
+	isPeer := func(s *site) bool { _, is := c.server.peers[s.address]; return is }
+	if kept := slices.ContainsFunc(gone, isPeer); kept || !isPeer(stays) || len(calls) == 0 || len(calls) > 4 {
+		t.Errorf("it keeps one that has gone: %t, and the one that speaks: %t; it made %d calls", kept, isPeer(stays), len(calls))
+	}
 }

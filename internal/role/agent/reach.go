@@ -156,8 +156,12 @@ func (a *Agent) needed(host roster.Host) {
 		return
 	}
 	if a.meetings.Overloaded() && a.mayHaveGone(slot) {
-		a.giveUpOn(slot)
-		return
+		now := a.env.Uptime()
+		if now < a.room.nextLongShot {
+			a.giveUpOn(slot)
+			return
+		}
+		a.room.nextLongShot = now + longShotEvery
 	}
 	if p := a.peers.At(slot); p == nil || a.env.Uptime()-p.Contacted >= min(max(recontactRest, recontactTrips*p.RoundTrip), longestRecontactRest) {
 		a.need(slot, host, needFor)

@@ -21,6 +21,8 @@ const (
 	crowdedDials, failedDialRate = 512, 200
 	// A failure counts for failureLife, and for up to twice that.
 	failureLife = 5 * time.Minute
+	// An overloaded machine calls one that may have gone once in longShotEvery.
+	longShotEvery = 2 * time.Second
 )
 
 var errGaveWay = errors.New("no answer before other machines' turn")
@@ -30,9 +32,10 @@ type wantRoom struct {
 	bySlot map[uint32]*want
 	vacant int
 	// failed holds when a dial to each slot last came to nothing.
-	failed   map[uint32]time.Duration
-	prunedAt time.Duration
-	queue    wantQueue
+	failed       map[uint32]time.Duration
+	prunedAt     time.Duration
+	queue        wantQueue
+	nextLongShot time.Duration
 }
 
 func (r *wantRoom) noteFailure(slot uint32, now time.Duration) {
