@@ -130,6 +130,17 @@ func TestAMeshNameThatHasFailedIsDeniedWithAnyDomainAdded(t *testing.T) {
 	}
 }
 
+func TestAStandInRefusesOnlyMeshNames(t *testing.T) {
+	for name, refused := range map[string]bool{
+		"WMS.mesh.internal.": true, "wms.mesh.internal.corp.example.": true,
+		"r1.mesh.internal.corp.example.": false, "wms.": false, "7.0.64.100.in-addr.arpa.": false, ".": false,
+	} {
+		if reply := newServer(t).refuseMeshNames(new(dns.Msg).SetQuestion(name, dns.TypeA)); (reply != nil) != refused || refused && len(reply.Answer) > 0 {
+			t.Errorf("%s: %v", name, reply)
+		}
+	}
+}
+
 func TestAnAgentThatIsStuckGivesATemporaryFailure(t *testing.T) {
 	if reply := newServer(t).answer(new(dns.Msg).SetQuestion("stuck.mesh.internal.", dns.TypeA)); reply.Rcode != dns.RcodeServerFailure {
 		t.Error(reply)

@@ -29,7 +29,7 @@ func (s *Server) Divert() (*kernel.Diversion, error) {
 		return nil, errors.Join(err, datagrams.Close())
 	}
 	s.sockets = append(s.sockets, datagrams, diversion)
-	go s.serveDatagrams(nowhere, func(room []byte) (datagram, error) {
+	go s.serveDatagrams(role{s.answer, only()}, func(room []byte) (datagram, error) {
 		n, session, err := dns.ReadFromSessionUDP(datagrams, room)
 		if err != nil {
 			return datagram{}, err

@@ -16,10 +16,15 @@ const idBytes, rcodeAt, rcodeBits = 2, 3, 0x0f
 
 var errNoResolver = errors.New("the host has no other resolver")
 
-// An onward gives the resolvers for the queries that are not the mesh's.
-type onward func() []netip.AddrPort
+// A role is what the server does at one address. answer returns nil for the queries that go to the resolvers.
+type role struct {
+	answer    func(query *dns.Msg) *dns.Msg
+	resolvers func() []netip.AddrPort
+}
 
-func nowhere() []netip.AddrPort { return nil }
+func only(resolvers ...netip.AddrPort) func() []netip.AddrPort {
+	return func() []netip.AddrPort { return resolvers }
+}
 
 // passesOver reports whether the C library asks the next resolver after an answer with this code.
 func passesOver(rcode int) bool {

@@ -52,7 +52,7 @@ func TestOtherQueriesGoToTheFirstResolverThatAnswersAndNoMeshNameDoes(t *testing
 	})
 	own, datagrams, streams := bothSockets(t)
 	s := newServer(t, own, Address, netip.MustParseAddrPort("127.0.0.1:0"), resolver)
-	s.serve(s.allBut(own), datagrams, streams)
+	s.serve(s.at(own), datagrams, streams)
 	for _, network := range []string{"udp", "tcp"} {
 		conn := trusttest.Must(dns.Dial(network, own.String()))
 		for _, name := range []string{"a.example.", "WMS.mesh.internal.corp.example.", "b.example.", "wms.mesh.internal."} {
@@ -79,7 +79,7 @@ func TestAQueryThatAResolverSendsBackDoesNotGoRound(t *testing.T) {
 		_, _ = dns.Exchange(query, own.String())
 	})
 	s := newServer(t, resolver)
-	s.serve(s.allBut(own), datagrams, streams)
+	s.serve(s.at(own), datagrams, streams)
 	conn := trusttest.Must(dns.Dial("udp", own.String()))
 	defer conn.Close()
 	if reply := askOn(conn, "a.example."); reply.Rcode != dns.RcodeServerFailure || rounds.Load() > 3 { // it is sent once, and again after each of two turns
@@ -98,7 +98,7 @@ func answering(t *testing.T, code int, delay time.Duration) netip.AddrPort {
 func forwarderTo(t *testing.T, network string, resolvers ...netip.AddrPort) *dns.Conn {
 	own, datagrams, streams := bothSockets(t)
 	s := newServer(t, resolvers...)
-	s.serve(s.allBut(own), datagrams, streams)
+	s.serve(s.at(own), datagrams, streams)
 	conn := trusttest.Must(dns.Dial(network, own.String()))
 	t.Cleanup(func() { conn.Close() })
 	return conn
@@ -150,8 +150,8 @@ func TestAStreamIsClosedIfNoResolverTakesItAndAnsweredAfterItsLastQuery(t *testi
 func TestAQueryWithAnOptionThatCannotBeReadIsAnswered(t *testing.T) {
 	query := new(dns.Msg).SetQuestion("wms.mesh.internal.", dns.TypeA).SetEdns0(offeredSize, false)
 	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: dns.EDNS0ZONEVERSION}}
-	reply := new(dns.Msg)
-	if err := reply.Unpack(newServer(t).handleDatagram(datagram{query: packed(query)}, nowhere)); err != nil || len(reply.Answer) != 1 {
+	s, reply := newServer(t), new(dns.Msg)
+	if err := reply.Unpack(s.handleDatagram(datagram{query: packed(query)}, s.at(Address))); err != nil || len(reply.Answer) != 1 {
 		t.Errorf("%v:\n%s", err, reply)
 	}
 }

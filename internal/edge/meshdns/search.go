@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/miekg/dns"
+
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/tunnel/kernel"
 )
 
@@ -39,6 +42,18 @@ func (s *Server) isSearched(ctx context.Context, labels []string, before int) bo
 		return false
 	}
 	return slices.Contains(search.Domains, strings.Join(labels[before+2:], ".")) || s.failed.has(name) || s.find(ctx, name).Address.IsValid()
+}
+
+// refuseMeshNames keeps them from a resolver that the server stands in for, and tells nothing, since the host may forward for strangers.
+func (s *Server) refuseMeshNames(query *dns.Msg) *dns.Msg {
+	if len(query.Question) == 0 || query.Opcode != dns.OpcodeQuery || s.source == nil {
+		return nil
+	}
+	name, names := strings.TrimSuffix(trust.FoldName(query.Question[0].Name), "."), s.search.Load().Names()
+	if !slices.Contains(names.Spared, name) && slices.ContainsFunc(names.Domains, func(domain string) bool { return dns.IsSubDomain(domain, name) }) {
+		return replyTo(query, dns.RcodeRefused)
+	}
+	return nil
 }
 
 // failures are the latest mesh names that gave no address, without the Domain.

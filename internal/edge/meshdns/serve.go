@@ -79,20 +79,20 @@ func (s *Server) Listen(address netip.AddrPort) error {
 		return err
 	}
 	s.sockets = append(s.sockets, streams)
-	s.serve(s.allBut(address), datagrams, streams)
+	s.serve(s.at(address), datagrams, streams)
 	return nil
 }
 
-// allBut gives the host's resolvers, but for the server's own addresses.
-func (s *Server) allBut(own netip.AddrPort) onward {
-	return func() []netip.AddrPort {
+// at answers for the mesh, and passes the rest to the host's resolvers, but for the server's own addresses.
+func (s *Server) at(own netip.AddrPort) role {
+	return role{s.answer, func() []netip.AddrPort {
 		return slices.DeleteFunc(slices.Clone(s.host.Resolvers()), func(r netip.AddrPort) bool { return r == own || r == Address })
-	}
+	}}
 }
 
-func (s *Server) serve(next onward, datagrams net.PacketConn, streams net.Listener) {
-	go s.serveStreams(next, streams)
-	go s.serveDatagrams(next, func(room []byte) (datagram, error) {
+func (s *Server) serve(r role, datagrams net.PacketConn, streams net.Listener) {
+	go s.serveStreams(r, streams)
+	go s.serveDatagrams(r, func(room []byte) (datagram, error) {
 		n, client, err := datagrams.ReadFrom(room)
 		return datagram{room[:n], func(answer []byte) (int, error) { return datagrams.WriteTo(answer, client) }}, err
 	})
@@ -103,7 +103,7 @@ type datagram struct {
 	reply func(answer []byte) (int, error)
 }
 
-func (s *Server) serveDatagrams(next onward, read func(room []byte) (datagram, error)) {
+func (s *Server) serveDatagrams(r role, read func(room []byte) (datagram, error)) {
 	for room := make([]byte, maxDatagram); s.ctx.Err() == nil; {
 		d, err := read(room)
 		if err != nil {
@@ -112,7 +112,7 @@ func (s *Server) serveDatagrams(next onward, read func(room []byte) (datagram, e
 			d.query = bytes.Clone(d.query)
 			go func() {
 				defer s.waiting.Release(1)
-				if answer := s.handleDatagram(d, next); answer != nil {
+				if answer := s.handleDatagram(d, r); answer != nil {
 					_, _ = d.reply(answer) // the client asks again
 				}
 			}()
@@ -131,18 +131,18 @@ func queryIn(data []byte) *dns.Msg {
 	return query
 }
 
-func (s *Server) handleDatagram(d datagram, next onward) []byte {
+func (s *Server) handleDatagram(d datagram, r role) []byte {
 	query := queryIn(d.query)
 	if query == nil {
 		return nil
 	}
-	if reply := s.answer(query); reply != nil {
+	if reply := r.answer(query); reply != nil {
 		return packed(reply)
 	}
 	answer, err := []byte(nil), errBusy
 	if s.forwarded.TryAcquire(1) {
 		defer s.forwarded.Release(1)
-		answer, err = s.forward("udp", d.query, next())
+		answer, err = s.forward("udp", d.query, r.resolvers())
 	}
 	if err != nil {
 		return packed(replyTo(query, dns.RcodeServerFailure))
@@ -155,18 +155,18 @@ func packed(reply *dns.Msg) []byte {
 	return data
 }
 
-func (s *Server) serveStreams(next onward, streams net.Listener) {
+func (s *Server) serveStreams(r role, streams net.Listener) {
 	for streams = netutil.LimitListener(streams, maxConnections); s.ctx.Err() == nil; {
 		if conn, err := streams.Accept(); err != nil {
 			time.Sleep(faultPause)
 		} else {
-			go s.serveStream(next, &dns.Conn{Conn: conn})
+			go s.serveStream(r, &dns.Conn{Conn: conn})
 		}
 	}
 }
 
 // serveStream closes a stream if no resolver answers. The C library would take a failure in an answer as final, but tries its next resolver after that.
-func (s *Server) serveStream(next onward, client *dns.Conn) {
+func (s *Server) serveStream(r role, client *dns.Conn) {
 	defer client.Close()
 	defer context.AfterFunc(s.ctx, func() { client.Close() })()
 	for {
@@ -176,9 +176,9 @@ func (s *Server) serveStream(next onward, client *dns.Conn) {
 		if err != nil || query == nil {
 			return
 		}
-		if reply := s.answer(query); reply != nil {
+		if reply := r.answer(query); reply != nil {
 			data = packed(reply)
-		} else if data, err = s.forward("tcp", data, next()); err != nil {
+		} else if data, err = s.forward("tcp", data, r.resolvers()); err != nil {
 			return
 		}
 		_ = client.SetDeadline(time.Now().Add(idleLimit))

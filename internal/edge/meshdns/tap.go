@@ -49,7 +49,7 @@ func (s *Server) Tap(device *kernel.Device, atAddress bool) (*Tap, error) {
 	}
 	t.ip.AddRoute(tcpip.Route{Destination: header.IPv4EmptySubnet, NIC: nic})
 	if atAddress {
-		if err := t.listen(Address.Addr(), s.allBut(Address)); err != nil {
+		if err := t.listen(Address.Addr(), s.at(Address)); err != nil {
 			return nil, err
 		}
 		t.own = []netip.Addr{Address.Addr()}
@@ -58,20 +58,20 @@ func (s *Server) Tap(device *kernel.Device, atAddress bool) (*Tap, error) {
 	return t, t.StandIn(nil)
 }
 
-// StandIn takes the host's queries for some resolvers at mesh addresses, in place of those of the last call, and asks those resolvers itself.
+// StandIn takes the queries that the host sends or forwards to some resolvers at mesh addresses, in place of those of the last call, and asks those resolvers itself.
 // So nothing but queries for outside names reaches them. Only one goroutine may call it.
 func (t *Tap) StandIn(resolvers []netip.Addr) (err error) {
 	for _, address := range resolvers {
 		if !slices.Contains(t.served, address) {
-			err = cmp.Or(err, t.listen(address, func() []netip.AddrPort { return []netip.AddrPort{netip.AddrPortFrom(address, Address.Port())} }))
+			err = cmp.Or(err, t.listen(address, role{t.server.refuseMeshNames, only(netip.AddrPortFrom(address, Address.Port()))}))
 		}
 	}
-	t.device.TapAt(slices.Concat(t.own, resolvers))
+	t.device.TapAt(t.own, resolvers)
 	return err
 }
 
 // listen opens sockets that last as long as the tap.
-func (t *Tap) listen(address netip.Addr, next onward) error {
+func (t *Tap) listen(address netip.Addr, r role) error {
 	t.served = append(t.served, address)
 	local := tcpip.FullAddress{NIC: nic, Addr: tcpip.AddrFrom4(address.As4()), Port: Address.Port()}
 	if failure := t.ip.AddProtocolAddress(nic, tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: local.Addr.WithPrefix()}, stack.AddressProperties{}); failure != nil {
@@ -87,7 +87,7 @@ func (t *Tap) listen(address netip.Addr, next onward) error {
 		return err
 	}
 	context.AfterFunc(t.server.ctx, func() { streams.Close() })
-	t.server.serve(next, datagrams, streams)
+	t.server.serve(r, datagrams, streams)
 	return nil
 }
 

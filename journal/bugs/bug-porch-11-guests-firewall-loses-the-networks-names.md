@@ -1,0 +1,11 @@
+# On a guest network, rules that name the uplink lost all outside names
+
+**Found by** a tester of the first fixes for names, on real processes.
+
+**How it showed.** A container that is masqueraded only on `eth0` resolved nothing. Nor did a host whose firewall lets in answers only on `eth0`.
+
+**Cause.** Queries for the network's resolver now enter the mesh's interface, where the agent took only those from the mesh address.
+
+**Fix.** In a resolver's place the agent takes queries from any source, and refuses mesh names. The firewall's half is **not fixed**: answers come from `meshlock0`, and `status` warns of a firewall that drops those. Routing the queries to the uplink would bring doubts-14 back.
+
+**Test.** `TestAStandInRefusesOnlyMeshNames`. `field/guests-firewall-loses-the-networks-names` still fails for the firewall.
