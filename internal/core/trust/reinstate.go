@@ -2,7 +2,6 @@ package trust
 
 import (
 	"cmp"
-
 	"net/netip"
 
 	"meshlock/internal/core/codec"

@@ -9,7 +9,7 @@ import (
 
 func TestMain(m *testing.M) {
 	short.Only(
-		"TestA6AMachineThatStaysAwayIsSuspendedAndThenRevoked",
+		"TestA6AMachineThatStaysAwayIsSuspendedAndNeverRevoked",
 		"TestA6AContractorEndsWhenAQuorumsClocksSaySo",
 	)
 	turn.Share()
