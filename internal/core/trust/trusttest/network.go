@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"meshlock/internal/core/trust"
 )
@@ -29,6 +30,8 @@ type Network struct {
 	Blocks   []trust.SealedBlock
 	Verifier *trust.Verifier
 	Entropy  *rand.ChaCha8
+	// Clock, if set, dates the blocks. Without it they are a second apart, and a node that gets them more slowly goes stale.
+	Clock func() time.Time
 
 	machines uint32
 	holds    []*trust.Hold
@@ -158,6 +161,9 @@ func (n *Network) ProposeWith(annex trust.Annex, updates ...trust.Update) (*trus
 		if _, err := b.Add(&updates[i]); err != nil {
 			return nil, err
 		}
+	}
+	if n.Clock != nil {
+		return b.Finish(uint64(n.Clock().UnixMilli())), nil
 	}
 	return b.Finish(1000 * (n.State.Height() + 1)), nil
 }
