@@ -27,7 +27,18 @@ func (st *station) tellUnsure(p *peer) {
 	}
 }
 
-// Vouches reports whether a link's other end is Level, and not a machine of this depot that has just started too.
-func (st *station) Vouches(link node.Link) bool {
-	return st.Level(link) && (!st.byLink[link].isUnsure || st.crosses(st.byLink[link]))
+// Sure reports whether a link's other end is no machine of this depot that has just started or woken too.
+func (st *station) Sure(link node.Link) bool {
+	p := st.byLink[link]
+	return p != nil && (!p.isUnsure || st.crosses(p))
+}
+
+// Echo has the other end of a link send an empty wire.Front, which waits for no turn. It reports false if the link owes another.
+func (st *station) Echo(link node.Link) bool {
+	p := st.byLink[link]
+	if p == nil || !p.Marked || st.owesFront(p) {
+		return false
+	}
+	st.send(p, wire.Encode(&wire.AskFront{After: st.Sight().Height()}))
+	return true
 }

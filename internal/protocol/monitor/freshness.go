@@ -8,20 +8,36 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// StaleAfter is how long a node goes without a new head or beacon before it
+// StaleAfter is how old a node's last head or beacon may get before it
 // calls itself stale. One or the other is due about every 10 s.
 const StaleAfter = 30 * time.Second
+
+const (
+	// lagLeeway is how old news may be when it comes, and count as new: a batch or a resting machine's beacon has waited that long.
+	lagLeeway = 10 * time.Second
+	// The uptime may run fast by one part in drift, against the servers' clocks.
+	drift = 1000
+	// A lag that has lasted for steppedAfter, and that the wall clock denies, comes from a step of the servers' clocks.
+	steppedAfter = 5 * time.Minute
+)
 
 // dateLeeway is how far a block's date may be from the signers' time and still be believed.
 const dateLeeway = time.Minute
 
 // Freshness knows when the signers were last heard from.
+//
+// A source may pass on true heads more slowly than they are made. So each counts from when it was made, and not from when it came.
+// That needs no wall clock: the lag grows whenever more uptime has passed between two heads or beacons than their dates say.
 type Freshness struct {
 	table *neighbour.Table
 	// freshAt is the uptime of the last sign that the signers are at our head.
 	freshAt time.Duration
-	beacon  *trust.Beacon
-	skew    time.Duration
+	// The last head or beacon had date, came at heardAt, and was then older by lag than the quickest before it. timelyAt is when one last came within the leeway.
+	date              uint64
+	heardAt, timelyAt time.Duration
+	lag               time.Duration
+	beacon            *trust.Beacon
+	skew              time.Duration
 	// attestedStart is the time at an uptime of zero, going by the latest beacon.
 	attestedStart time.Time
 	// resting says that heads and beacons come only when the node asks for them, and so come late.
@@ -34,9 +50,26 @@ func NewFreshness(table *neighbour.Table) *Freshness {
 }
 
 // Refresh follows each new head.
-func (f *Freshness) Refresh() { f.freshAt, f.beacon = f.table.Env.Uptime(), nil }
+func (f *Freshness) Refresh() {
+	f.beacon = nil
+	f.hear(f.table.State().Header.Time)
+}
 
-// Age returns the time since the last new head or beacon, or since the start.
+func (f *Freshness) hear(date uint64) {
+	now := f.table.Env.Uptime()
+	if waited := now - f.heardAt; date >= f.date { // a clock that was set back says nothing of the time between
+		between := time.UnixMilli(int64(date)).Sub(time.UnixMilli(int64(f.date)))
+		f.lag = max(0, f.lag+waited-waited/drift-between)
+	}
+	if f.date, f.heardAt = date, now; f.lag <= lagLeeway {
+		f.timelyAt = now
+	} else if now-f.timelyAt > steppedAfter && !f.Dated() {
+		f.lag, f.timelyAt = 0, now
+	}
+	f.freshAt = now - max(0, f.lag-lagLeeway)
+}
+
+// Age returns the time since the last new head or beacon was due here, or since the start.
 func (f *Freshness) Age() time.Duration { return f.table.Env.Uptime() - f.freshAt }
 
 // Stale reports whether the node may be missing newer heads.
@@ -51,13 +84,17 @@ func (f *Freshness) SetResting(resting bool) { f.resting = resting }
 // Resting returns what SetResting last said.
 func (f *Freshness) Resting() bool { return f.resting }
 
-// Dated reports whether the last of those is far from the present by this node's clock, as it is if a source drips old heads.
+// Dated reports whether the last of those is far from the present by this node's clock. That is a reason to ask others, and no more.
+// It is the only sign of a source that was as late when the node started or woke as it is now.
 func (f *Freshness) Dated() bool {
-	made := f.table.State().Header.Time
+	made, limit := f.table.State().Header.Time, StaleAfter/2
 	if f.beacon != nil {
 		made = f.beacon.Time
 	}
-	return f.table.Env.Now().Sub(time.UnixMilli(int64(made))).Abs() > StaleAfter/2
+	if f.resting {
+		limit += StaleAfter
+	}
+	return f.table.Env.Now().Sub(time.UnixMilli(int64(made))).Abs() > limit
 }
 
 // Skew returns how far this node's clock was ahead of the network's when it
@@ -97,7 +134,8 @@ func (f *Freshness) TakeBeacon(from *neighbour.Peer, b *trust.Beacon) error {
 	if err := state.Authority().CheckQuorum(f.table.Verifier, b.Statement(state.Network), b.Votes); err != nil {
 		return err
 	}
-	f.beacon, f.freshAt = b, f.table.Env.Uptime()
+	f.beacon = b
+	f.hear(b.Time)
 	f.attestedStart = time.UnixMilli(int64(b.Time)).Add(-f.table.Env.Uptime())
 	f.NoteClock(b.Time)
 	frame := wire.Encode(&wire.Fresh{Beacon: *b})

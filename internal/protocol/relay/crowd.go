@@ -44,9 +44,11 @@ func (r *Relay) countCrowd() {
 // Crowd returns how many machines of the depot, at least, were denied together with this one.
 func (r *Relay) Crowd() int { return r.crowd.size }
 
-// turnOutside returns the uptime before which the machine keeps to its depot. That is 0 unless it is in a crowd.
+// turnOutside returns the uptime before which the machine keeps to its depot. That is 0 unless it is in a crowd that shares its line.
+// A machine that has the block of its suspension is served by the tree like any other.
 func (r *Relay) turnOutside() time.Duration {
-	if r.chart.rank < feed.Roots || r.crowd.size < smallDepot || !r.feed.Blocklist().BlocksSlot(r.config.Slot) {
+	if r.chart.rank < feed.Roots || r.Presence() == Mobile || r.crowd.size < smallDepot || !r.feed.Blocklist().BlocksSlot(r.config.Slot) ||
+		r.feed.State().Standing(r.config.Slot).Suspended() {
 		return 0
 	}
 	return r.crowd.since + feed.StaleAfter + time.Duration(r.crowd.luck*float64(r.crowd.size)*float64(turnGap))

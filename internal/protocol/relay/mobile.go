@@ -61,6 +61,8 @@ type mobility struct {
 	servedAt, widenAt time.Duration
 	// testAt is when a peer's silence may next have the links tested.
 	testAt time.Duration
+	// datedAt is when a date that seems old may next be checked.
+	datedAt time.Duration
 }
 
 // Presence returns where the machine is.
@@ -156,6 +158,7 @@ func (m *mobility) review() (enough bool) {
 		m.watchRelay(machineBeat * time.Second)
 	}
 	m.widen()
+	m.checkDate()
 	return served || !m.reached(m.servedAt+detourTime+m.slack)
 }
 
@@ -286,6 +289,21 @@ func (m *mobility) widen() {
 		if !m.quiet() {
 			m.pings.look(true)
 		}
+	})
+}
+
+// checkDate tries a replica now and then while only the wall clock says that the relays' news is old. The clock may be what is wrong.
+func (m *mobility) checkDate() {
+	due := func() bool { return m.env.Uptime() >= m.datedAt && m.feed.Dated() && !m.feed.Stale() }
+	if !due() {
+		return
+	}
+	m.search.add(m.otherReplica(), routine, answerTime, func() bool { // the relays get time to bring a sleeper up to date
+		useful := due()
+		if useful {
+			m.datedAt = m.env.Uptime() + datedEvery
+		}
+		return useful
 	})
 }
 

@@ -440,6 +440,8 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		if from.roams && r.mobility.gait == wire.Resting && m.Height > r.feed.State().Height() {
 			r.mobility.pulse()
 		}
+	case *wire.Front:
+		r.echoed(from)
 	case *wire.Bearings:
 		r.mobility.heard(from, m)
 	case *wire.Doors:

@@ -45,6 +45,7 @@ type depot struct {
 func layOut(t *testing.T, seed uint64, depots []depot, empty bool, edits ...func(*trust.Authority)) *fleet {
 	simtest.Parallel(t)
 	f := &fleet{World: sim.NewWorld(seed), t: t, network: trusttest.New(seed, 1, edits...)}
+	f.network.Clock = func() time.Time { return time.UnixMilli(0).Add(f.Elapsed()) }
 	for number, d := range depots {
 		nat, members := sim.NewNAT(netip.AddrFrom4([4]byte{198, 18, byte(number >> 8), byte(number)})), make([]*trusttest.Machine, d.size)
 		for i := range members {

@@ -14,6 +14,11 @@ type survey struct {
 	retry    func()
 	// doubted are the links that a mobile machine kept through its rest. If one still works, it has missed nothing.
 	doubted []*tie
+	// echoing are those of them that owe an echo after a stall, and echoed those that have sent it.
+	echoing, echoed []*tie
+	// onlyStall says that the machine was sure before that, so one echo will do. Stalls counts those since it was last sure.
+	onlyStall bool
+	stalls    int
 	// begun is set once it has reached anything, which starts its time.
 	begun, resting bool
 	since, until   time.Duration
@@ -21,13 +26,64 @@ type survey struct {
 
 // Survey starts to count answers. It calls retry whenever Surveyed may have changed.
 func (r *Relay) Survey(retry func()) {
-	s := &survey{retry: retry, since: r.env.Uptime()}
+	r.survey = &survey{retry: retry, since: r.env.Uptime()}
 	r.feed.SetUnsure(true)
-	if r.survey = s; r.count(func(t *tie) bool { return t.answered }) > 0 {
-		r.startAfresh(func(*tie) bool { return true }) // what arrives on those may be as old as the machine's own view
+	r.replace(func(*tie) bool { return true }) // what arrives on those may be as old as the machine's own view
+}
+
+// replace dials anew in place of some links, for a survey.
+func (r *Relay) replace(doubted func(*tie) bool) {
+	if r.count(func(t *tie) bool { return t.answered && doubted(t) }) > 0 {
+		r.startAfresh(doubted)
 	}
 	if r.head {
 		r.search.guess(Waiting, 0) // it may have no spare
+	}
+}
+
+// maxStalls is how many stalls in a row begin a survey again. A host that stalls all the time must still let peers in.
+const maxStalls = 3
+
+// Recheck is Survey after a stall, which may have been a short sleep or only a busy host. The links stay, and each is asked for an echo.
+// That comes behind whatever news was sent meanwhile. If the host dropped any of it, the echo waits for TCP to try again, and the link is replaced.
+// Strain is how late the machine's timers have otherwise been.
+func (r *Relay) Recheck(strain time.Duration, retry func()) {
+	last, s := r.survey, &survey{retry: retry, since: r.env.Uptime(), doubted: slices.Clone(r.ties), onlyStall: true}
+	if last != nil {
+		s.onlyStall = last.onlyStall || last.begun && s.since >= last.until
+		if len(last.answered) == 0 {
+			s.stalls = last.stalls + 1
+		}
+	}
+	if r.stopped || s.stalls >= maxStalls {
+		return
+	}
+	r.survey = s
+	r.feed.SetUnsure(true)
+	var trip time.Duration
+	for _, t := range r.ties {
+		if t.inFeed() && r.feed.Echo(t.link) {
+			s.echoing, trip = append(s.echoing, t), max(trip, t.link.RoundTrip())
+		}
+	}
+	wait := moment + 2*trip + lateFactor*strain
+	r.env.After(wait, func() {
+		if r.survey == s && !r.stopped && len(s.answered) == 0 {
+			r.replace(func(t *tie) bool {
+				return slices.Contains(s.doubted, t) && !slices.Contains(s.echoed, t) && t.link.Silence() >= wait/2
+			})
+		}
+	})
+}
+
+// echoed takes a link's echo, once the blocks that came before it have been replayed.
+func (r *Relay) echoed(from *tie) {
+	if s := r.survey; s != nil && slices.Contains(s.echoing, from) {
+		r.env.Post(func() {
+			if s.echoed = append(s.echoed, from); r.survey == s && r.collect() {
+				s.retry()
+			}
+		})
 	}
 }
 
@@ -105,7 +161,7 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 		return true
 	}
 	r.collect()
-	if r.enough(s.answered, peer) {
+	if r.enough(s.answered, peer) || s.onlyStall && slices.ContainsFunc(s.answered, func(t *tie) bool { return slices.Contains(s.echoed, t) && t.link.Peer() != peer }) {
 		return true
 	}
 	if s.resting {
@@ -162,11 +218,19 @@ func (r *Relay) enough(answered []*tie, peer trust.PublicKey) bool {
 	return others >= 2 && independent || r.mobility.surveyed(answered, others) || machines < len(answered) && machines+1 >= int(r.feed.State().Summary.Machines)
 }
 
+// answers reports whether a link counts. After an echo the machine is as if it had never stalled, even if it is catching up.
+func (r *Relay) answers(s *survey, t *tie) bool {
+	if slices.Contains(s.echoed, t) {
+		return r.feed.Sure(t.link) && (s.onlyStall || r.feed.Level(t.link))
+	}
+	return r.feed.Sure(t.link) && r.feed.Level(t.link) && !slices.Contains(s.doubted, t)
+}
+
 // collect notes the new answers, one for each key.
 func (r *Relay) collect() (news bool) {
 	for _, t := range r.ties {
 		same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
-		if s := r.survey; s != nil && r.feed.Vouches(t.link) && !slices.ContainsFunc(s.answered, same) && !slices.Contains(s.doubted, t) {
+		if s := r.survey; s != nil && r.answers(s, t) && !slices.ContainsFunc(s.answered, same) {
 			s.answered, news = append(s.answered, t), true
 			r.feed.SetUnsure(false)
 		}

@@ -80,6 +80,8 @@ const (
 	// A pulse leaves the radio 20 s of silence, and brings a head or a beacon before the last one is stale.
 	// Relays that withhold a block are found out one pulse and feed.StaleAfter later, which is within P2's minute.
 	pulseEvery = 23 * time.Second
+	// A machine whose clock is wrong tries a replica once in datedEvery.
+	datedEvery = 10 * time.Minute
 	// The pulses are the signs of life, so the beat that is asked of a relay is longer.
 	restingBeat = 60
 	// A machine that may be mobile gives its relays bearingsTime to say so, before it dials a replica.

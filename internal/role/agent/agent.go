@@ -371,6 +371,6 @@ func (a *Agent) startTimers() {
 	if a.cfg.Usable != nil {
 		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.moving.check)
 	}
-	a.wake = wakeWatch{env: a.env, busy: func() bool { return a.peers.Len()+a.contacts.open > 0 }, woke: a.woke}
-	a.wake.look()
+	a.wake = wakeWatch{env: a.env, stalled: a.stalled, woke: a.woke}
+	a.wake.start()
 }

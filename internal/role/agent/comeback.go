@@ -12,10 +12,11 @@ import (
 const (
 	// A revoked machine asks about every comebackPause, which costs no more than the pings of an idle link.
 	comebackPause = 1500 * time.Millisecond
-	// The machines of a depot that were revoked together ask once in crowdPause between them, or they would fill a thin uplink.
-	crowdPause = 250 * time.Millisecond
-	// After comebackTurn questions it hangs up and turns to the next replica, since one may be behind or lying.
-	comebackTurn = 20
+	// After comebackTurn it hangs up and turns to the next replica, since one may be lying.
+	comebackTurn = 20 * time.Second
+	// The machines of a depot that were revoked together turn once in crowdPause between them, or their handshakes would fill a thin uplink for good.
+	// They spread their first dials in the same way, over crowdStart at most.
+	crowdPause, crowdStart = 250 * time.Millisecond, 40 * time.Second
 )
 
 // A comeback is how a revoked machine returns once approvers have reinstated it:
@@ -30,7 +31,7 @@ type comeback struct {
 	// call is the question under way, and hold keeps its link open between questions.
 	call, hold *client.Call
 	timer      node.Timer
-	asked      int
+	turnAt     time.Duration
 	// offer is a replica's word, and not yet verified.
 	offer *trust.Credential
 }
@@ -38,18 +39,24 @@ type comeback struct {
 // start follows the erasure of the machine's node keys, and each start after that.
 func (c *comeback) start() {
 	if keys := c.agent.keys; keys.credential != nil && !keys.cloned && !keys.yielded && c.call == nil && c.timer == nil {
-		c.timer = c.agent.env.After(node.Jitter(c.agent.env, 0, c.pause()-comebackPause+1), func() {
+		c.timer = c.agent.env.After(node.Jitter(c.agent.env, 0, min(max(0, c.crowdTime()-comebackPause), crowdStart)+1), func() {
 			c.timer = nil
+			c.planTurn()
 			c.ask()
 		})
 	}
 }
 
-func (c *comeback) pause() time.Duration {
+func (c *comeback) crowdTime() time.Duration {
 	if c.agent.relay == nil {
-		return comebackPause
+		return 0
 	}
-	return max(comebackPause, time.Duration(c.agent.relay.Crowd())*crowdPause)
+	return time.Duration(c.agent.relay.Crowd()) * crowdPause
+}
+
+func (c *comeback) planTurn() {
+	env, turn := c.agent.env, max(comebackTurn, c.crowdTime())
+	c.turnAt = env.Uptime() + node.Jitter(env, turn/2, turn)
 }
 
 func (c *comeback) ask() {
@@ -60,7 +67,7 @@ func (c *comeback) ask() {
 			return false
 		}
 		c.call = nil
-		later(a.env, &c.timer, c.pause(), c.ask)
+		later(a.env, &c.timer, comebackPause, c.ask)
 		c.pace()
 		c.take(found.Credential)
 		return true
@@ -68,9 +75,9 @@ func (c *comeback) ask() {
 }
 
 func (c *comeback) pace() {
-	c.asked++
 	c.hold.Cancel()
-	if c.asked%comebackTurn == 0 {
+	if c.agent.env.Uptime() >= c.turnAt {
+		c.planTurn()
 		c.agent.env.Post(c.agent.client.PreferAnother)
 	} else {
 		c.hold = c.agent.client.Hold()
@@ -80,7 +87,7 @@ func (c *comeback) pace() {
 // take starts or stops following the log, as the offer changes.
 func (c *comeback) take(offered *trust.Credential) {
 	a, last := c.agent, c.offer
-	if offered != nil && (offered.Identity != a.identity.Public() || offered.Admitted <= a.keys.credential.Admitted) {
+	if offered != nil && (offered.Identity != a.identity.Public() || c.hasEnded(offered)) {
 		offered = nil
 	}
 	if c.offer = offered; offered == nil {
@@ -97,6 +104,13 @@ func (c *comeback) take(offered *trust.Credential) {
 	a.feed.Seek()
 	a.locate(nil)
 	a.settle()
+}
+
+// hasEnded reports whether an offer is of the machine's last admission. Heights do not order two branches of the log,
+// and a reinstatement that is repeated after a restore may even have the same height. It then awaits its key again.
+func (c *comeback) hasEnded(offered *trust.Credential) bool {
+	own := c.agent.keys.credential
+	return offered.Admitted == own.Admitted && (!offered.AwaitsKey() || *offered == *own)
 }
 
 // admitted takes the offered credential once the head bears it out.

@@ -17,7 +17,7 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 		link.Close()
 		return
 	}
-	a.wake.noteRunning()
+	a.wake.look() // before an echo, since this machine may have slept too
 	switch m := message.(type) {
 	case *wire.Hello:
 		a.answer(link, m)

@@ -18,8 +18,13 @@ func (f *fleet) beacon(now time.Time) {
 	f.world.Run(time.Second)
 }
 
-// sealDated seals an admission in a block with some date.
+// sealDated seals an admission in a block with some date, and waits for the machines to have that.
 func (f *fleet) sealDated(date time.Time) {
+	f.publishDated(date)
+	f.awaitHead(f.machines...)
+}
+
+func (f *fleet) publishDated(date time.Time) {
 	builder, admission := trust.NewBuilder(f.net.State, f.net.Directory, f.net.Verifier), f.net.Admit(0, f.net.NewMachine("south"))
 	trusttest.Must(builder.Add(&admission))
 	proposal := builder.Finish(uint64(date.UnixMilli()))
@@ -27,7 +32,6 @@ func (f *fleet) sealDated(date time.Time) {
 	f.net.State, f.net.Blocks = next, append(f.net.Blocks, applied[0].SealedBlock)
 	f.net.Directory.Record(applied[0].Effects)
 	f.publish()
-	f.awaitHead(f.machines...)
 }
 
 // withNewKey returns a fleet's only machine, which has just rotated.

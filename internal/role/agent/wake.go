@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A machine looks at its clocks this often with peers or contacts, and without.
-	busyWakeCheck, idleWakeCheck = 500 * time.Millisecond, 5 * time.Second
-	// shortestSleep is how late a look must be to show that the machine has not been running.
-	shortestSleep = 5 * time.Second
+	// A machine looks at its clocks every wakeCheck, so a gap of shortestSleep shows that it has not been running.
+	wakeCheck, shortestSleep = 500 * time.Millisecond, 750 * time.Millisecond
+	// No load explains a gap of certainSleep.
+	certainSleep = wakeCheck + 5*time.Second
 )
 
 var errWoken = errors.New("this machine has been asleep")
@@ -19,45 +19,58 @@ var errWoken = errors.New("this machine has been asleep")
 // A wakeWatch notices that the machine was frozen, which makes its timers late, or suspended,
 // which only the wall clock shows. A clock that is set forward passes for that too.
 //
-// Timers are also late on a machine that is short of processor time. Such a machine still hears its links, so it has
-// missed nothing. If it took itself for woken, it would dial every link and peer again, and be later still.
+// Timers are also late on a machine that is short of processor time, which has missed nothing. If it dialled every link
+// and peer again, it would be later still. So after a short gap it keeps both, and only has a link show that it still works.
 type wakeWatch struct {
-	env  node.Env
-	busy func() bool
-	woke func()
+	env node.Env
+	// stalled follows a short gap, and is told how late the machine's timers have otherwise been. Woke follows a long one.
+	stalled func(strain time.Duration)
+	woke    func()
 
-	dueUptime time.Duration
-	dueTime   time.Time
-	timer     node.Timer
+	lastUptime time.Duration
+	lastTime   time.Time
+	// gap is the longest since the last look.
+	gap, strain time.Duration
 }
 
-// look calls woke if the last look was too long ago, and arranges the next.
+func (w *wakeWatch) start() {
+	w.lastUptime, w.lastTime = w.env.Uptime(), w.env.Now().Round(0)
+	due := w.lastUptime + wakeCheck
+	var tick func()
+	tick = func() {
+		if late := w.env.Uptime() - due; late < shortestSleep-wakeCheck {
+			w.strain = max(late, w.strain*7/8)
+		}
+		due = w.env.Uptime() + wakeCheck
+		w.env.After(wakeCheck, tick)
+		w.look()
+	}
+	w.env.After(wakeCheck, tick)
+}
+
+// look acts on the gap since the machine was last seen running. It also comes before each verdict.
 func (w *wakeWatch) look() {
-	uptime, now := w.env.Uptime(), w.env.Now().Round(0)
-	slept, pause := w.slept(uptime, now), idleWakeCheck
-	if w.busy() {
-		pause = busyWakeCheck
-	}
-	stop(&w.timer)
-	w.dueUptime, w.dueTime, w.timer = uptime+pause, now.Add(pause), w.env.After(pause, w.look)
-	if slept {
+	w.noteRunning()
+	gap := w.gap
+	switch w.gap = 0; {
+	case gap >= certainSleep:
 		w.woke()
+	case gap >= shortestSleep:
+		w.stalled(w.strain)
 	}
 }
 
-func (w *wakeWatch) slept(uptime time.Duration, now time.Time) bool {
-	return w.timer != nil && max(uptime-w.dueUptime, now.Sub(w.dueTime)) >= shortestSleep
-}
-
-// noteRunning follows a message. A sleep then counts from now, however late the next look is.
+// noteRunning only measures that gap. It is for the middle of a message whose link a survey would close.
 func (w *wakeWatch) noteRunning() {
-	if w.timer == nil || w.env.Uptime() <= w.dueUptime {
-		return
-	}
-	if uptime, now := w.env.Uptime(), w.env.Now().Round(0); !w.slept(uptime, now) {
-		w.dueUptime, w.dueTime = uptime, now
+	if w.env != nil {
+		uptime, now := w.env.Uptime(), w.env.Now().Round(0)
+		w.gap = max(w.gap, uptime-w.lastUptime, now.Sub(w.lastTime))
+		w.lastUptime, w.lastTime = uptime, now
 	}
 }
+
+// stalled holds new peers until a link has shown that the machine missed nothing.
+func (a *Agent) stalled(strain time.Duration) { a.relay.Recheck(strain, a.reconsider) }
 
 // woke holds all traffic until others have said what the machine missed.
 func (a *Agent) woke() {

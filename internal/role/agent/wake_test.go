@@ -1,9 +1,11 @@
 package agent_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 
@@ -86,4 +88,64 @@ func TestTrafficWaitsForTwoAnswersAndForTwoSecondsAtMost(t *testing.T) {
 			t.Errorf("with %s to ask, traffic passed after %v", name, took)
 		}
 	}
+}
+
+// stale-4. The links that the machine had bring nothing more, as when TCP has backed off.
+func TestMA4AMachineAsksAfterAnySleepOfThreeQuartersOfASecond(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		for _, sleep := range []time.Duration{750 * time.Millisecond, 2 * time.Second, 5 * time.Second, 7 * time.Second} {
+			t.Run(fmt.Sprint(seed, sleep), func(t *testing.T) {
+				f := newFleet(t, seed, 4)
+				m, thief := f.machines[3], f.enrol(0, "south", 1)[0]
+				f.awaitHead(f.machines...)
+				f.world.Run(5*time.Second + time.Duration(seed)*1100*time.Millisecond)
+				redialled := map[*sim.Node]bool{}
+				f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+					_, introduces := message.(*wire.Introduce)
+					redialled[to] = redialled[to] || from == m.node && introduces
+					_, blocks := message.(*wire.Blocks)
+					return to != thief.node && (to != m.node || redialled[from]) || to == thief.node && (from == m.node && !blocks)
+				}
+				m.node.Pause()
+				f.commit(f.net.Revoke(0, thief.keys))
+				f.world.Run(sleep)
+				m.node.Resume()
+				f.mute(thief, m)
+			})
+		}
+	}
+}
+
+func TestAHostThatKeepsStallingKeepsItsPeersAndLinksAndLetsNewPeersIn(t *testing.T) {
+	f := newFleet(t, 1, 6)
+	m, live := f.machines[5], f.machines[4]
+	f.world.Run(5 * time.Second)
+	f.talk(m, live)
+	f.world.Run(5 * time.Second)
+	dials := 0
+	f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		if _, introduces := message.(*wire.Introduce); introduces && from == m.node && to != f.replica { // which it asks once to dial it back
+			dials++
+		}
+		return true
+	}
+	stall := func() {
+		m.node.Pause()
+		f.world.Run(1200 * time.Millisecond)
+		m.node.Resume()
+		if f.world.Run(100 * time.Millisecond); !f.send(m, live) {
+			t.Fatal("a live peer was dropped")
+		}
+	}
+	for range 4 {
+		f.beacon(f.replica.Env().Now())
+		for range 5 {
+			stall()
+		}
+	}
+	if dials > 0 {
+		t.Errorf("it has dialled %d times", dials)
+	}
+	f.await(200*time.Millisecond, "a new peer", func() bool { return f.send(f.machines[3], m) })
 }

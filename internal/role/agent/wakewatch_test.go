@@ -29,8 +29,8 @@ func TestLateTimersAreASleepOnlyIfNoMessageWasHandledMeanwhile(t *testing.T) {
 		"a freeze between messages":       {[]time.Duration{4, 8, 14, 18}, true},
 	} {
 		env, slept := new(starvedEnv), false
-		w := wakeWatch{env: env, busy: func() bool { return true }, woke: func() { slept = true }}
-		w.look()
+		w := wakeWatch{env: env, stalled: func(time.Duration) {}, woke: func() { slept = true }}
+		w.start()
 		for _, at := range c.messagesAt {
 			env.uptime = at * time.Second
 			w.noteRunning()

@@ -55,6 +55,7 @@ type site struct {
 func newWAN(t *testing.T, seed uint64, relays int, edits ...func(*trust.Authority)) *wan {
 	w := &wan{fleet: newFleetOf(t, seed, 4, 0, edits...)}
 	w.world.Network = sim.Network{Delay: oneWay}
+	w.net.Clock = func() time.Time { return time.UnixMilli(0).Add(w.world.Elapsed()) }
 	w.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
 		case *wire.Hello, *wire.Call:

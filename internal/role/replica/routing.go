@@ -113,6 +113,9 @@ func (r *Replica) tellOwn(w waiter) {
 	if own != nil && (own.StandsIn() || own.Admitted > r.group.Saved()) {
 		own = nil
 	}
+	if own == nil && r.feed.Stale() {
+		return // it cannot know, and the machine will ask another replica too
+	}
 	w.conn.send(&wire.Reinstated{Found: wire.Found{Tag: w.tag, Credential: own}})
 }
 

@@ -151,6 +151,7 @@ func (c *Chain) Relaying() { c.recent.demand = relayHeads }
 func (c *Chain) Advance(next *trust.State, applied []trust.Applied) {
 	if applied == nil {
 		c.recent = window{}
+		c.purge()
 	}
 	blocks := trust.SealedBlocks(applied)
 	c.recent.add(blocks)
@@ -240,7 +241,9 @@ func (c *Chain) wrote(w *chainWrite) {
 	for _, write := range w.first {
 		write.Done(w.firstErr)
 	}
+	jumped := false
 	if h.State() == w.next && h.Durable() {
+		jumped = w.applied == nil && w.next.Height() > c.stored.Height()
 		if w.next.Height() > c.stored.Height() && c.aloneShutsOut(w.next, w.applied) {
 			c.witness.SaveIn(noteAfter)
 		}
@@ -258,6 +261,9 @@ func (c *Chain) wrote(w *chainWrite) {
 		c.config.Journal.markBeyond(beyond{height, forever}, run)
 	} else if height > h.state.Height() {
 		c.config.Journal.markBeyond(beyond{height, h.reserve.log.last}, run)
+	}
+	if jumped {
+		c.purge()
 	}
 	c.letGo()
 	if h.NeedsCompacting() {
@@ -304,6 +310,14 @@ func (c *Chain) took(head *trust.State, applied []trust.Applied) {
 	c.backlog.dropTo(head.Height())
 	if news {
 		c.config.Stored(&head.Sight, applied)
+	}
+}
+
+// purge takes off the disk the denials that the stored head has ended. A start at that head would end them again, but a jump
+// may lead to another branch, where they would come back to life. It comes before a jump is written, and after.
+func (c *Chain) purge() {
+	if c.letGo(); c.config.Journal.hasEnded {
+		c.config.Journal.Erase(nil)
 	}
 }
 

@@ -39,9 +39,11 @@ type Journal struct {
 	found   entry
 	denials []trust.Denial
 	owed    Owed
-	branch  lineage.Stretch
-	noted   note
-	legacy  *Legacy
+	// hasEnded says that the disk or the tmpfs copy may hold denials that have been forgotten.
+	hasEnded bool
+	branch   lineage.Stretch
+	noted    note
+	legacy   *Legacy
 
 	tmpfsCopy *TmpfsCopy
 	// recalled says that the start found a tmpfs copy, and remembered that the copy has all that the last run enforced.
@@ -220,7 +222,7 @@ func (j *Journal) End(ids []trust.Hash, height uint64) {
 func (j *Journal) Erase(ids []trust.Hash) {
 	j.End(ids, 0)
 	j.forget(func(it *item) bool { return slices.Contains(ids, it.key) })
-	j.erased++
+	j.erased, j.hasEnded = j.erased+1, false
 	j.tmpfsCopy.rewrite()
 	j.save()
 }
@@ -289,6 +291,7 @@ func (j *Journal) forget(needless func(*item) bool) {
 	j.ending = slices.DeleteFunc(j.ending, func(it *item) bool {
 		if j.holds(it) && needless(it) {
 			delete(j.byKey, it.key)
+			j.hasEnded = j.hasEnded || it.is(entryDenial)
 			j.size, it.data, it.kept = j.size-len(it.kept), nil, nil
 		}
 		return it.until == forever || !j.holds(it)

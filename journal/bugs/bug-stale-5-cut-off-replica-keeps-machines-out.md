@@ -1,0 +1,13 @@
+# stale-5 One replica that was cut off kept reinstated machines out for minutes
+
+**Found by** the report `stale`, on real processes.
+
+**How it showed.** Two of 60 revoked machines asked a replica that had lost the other servers. They came back five minutes after their reinstatement.
+
+**Cause.** The replica answered "no" from its old log. The machine turned to another only after 20 questions, and the pause between questions grew with its crowd.
+
+**Fix.** A stale replica does not say "no", so the machine asks the others. The pause no longer grows, since a question takes the place of a ping on the held link. A crowd's first dials are spread over 40 s at most.
+
+**What is left.** A replica that lies is left after 20 s, or 0.25 s for each machine of the crowd: 250 s for 1,000, where it was 83 minutes. Each turn is a handshake, and 1,000 machines that turned every 20 s would need about 2 Mbit/s for as long as they stay revoked (computed).
+
+**Test.** From outside: `cut-off-replica-keeps-reinstated-machines-out`.
