@@ -70,6 +70,27 @@ func TestAStepOfTheServersClocksLeavesNoMachineStale(t *testing.T) {
 	}
 }
 
+// keepNewsFrom has some sources keep their links to a machine alive, and tell it no news.
+func (f *fleet) keepNewsFrom(m *machine, sources []*sim.Node) {
+	f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		if to != m.node || !slices.Contains(sources, from) {
+			return true
+		}
+		switch message := message.(type) {
+		case *wire.Have:
+			message.SyncSummary = m.Feed().SyncSummary()
+		case *wire.Blocks:
+			message.Blocks = nil
+		case *wire.Fresh, *wire.Announcement, *wire.Manifest:
+			return false
+		}
+		return true
+	}
+	for _, source := range sources {
+		source.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
+	}
+}
+
 // stale-1. A machine that has been asleep has no earlier head by which to tell how late its relays are.
 func TestP2AHandheldGetsPastRelaysThatDripTheLog(t *testing.T) {
 	t.Parallel()
@@ -91,23 +112,7 @@ func TestP2AHandheldGetsPastRelaysThatDripTheLog(t *testing.T) {
 			for range 60 {
 				w.sealNow()
 			}
-			w.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
-				if to != m.node || !slices.Contains(relays, from) {
-					return true
-				}
-				switch message := message.(type) {
-				case *wire.Have:
-					message.SyncSummary = m.Feed().SyncSummary()
-				case *wire.Blocks:
-					message.Blocks = nil
-				case *wire.Fresh, *wire.Announcement, *wire.Manifest:
-					return false
-				}
-				return true
-			}
-			for _, relay := range relays {
-				relay.Env().AcceptProbes(func(netip.AddrPort, []byte) {})
-			}
+			w.keepNewsFrom(m, relays)
 			if c.late {
 				m.node.PowerOff()
 				for range 200 {

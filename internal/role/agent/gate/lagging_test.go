@@ -246,7 +246,7 @@ func misleadLaggards(tagsComeBack bool) error {
 }
 
 func (l *laggard) mislead(random *rand.Rand, heads []*trust.State, shown *trust.State, caller *trust.Credential) error {
-	sight, reached, live := l.view.Head, l.Gate.Head().Height(), l.Len()
+	sight, reached, live := l.view.Head, l.Head().Height(), l.Len()
 	switch random.IntN(8) {
 	case 0:
 		if shown.Height() > sight.Whole().Height() {
@@ -264,13 +264,13 @@ func (l *laggard) mislead(random *rand.Rand, heads []*trust.State, shown *trust.
 	if l.Len() < live {
 		return errors.New("a live peer was dropped")
 	}
-	if l.call(caller) == nil && l.Gate.Head().Known.Whole() {
+	if l.call(caller) == nil && l.Head().Known.Whole() {
 		return errors.New("a machine that goes by a whole head keeps a member waiting")
 	}
-	if height := l.Gate.Head().Height(); height < reached {
+	if height := l.Head().Height(); height < reached {
 		return fmt.Errorf("the head went back from %d to %d", reached, height)
 	}
-	head := heads[slices.IndexFunc(heads, func(h *trust.State) bool { return h.Height() == l.Gate.Head().Height() })]
+	head := heads[slices.IndexFunc(heads, func(h *trust.State) bool { return h.Height() == l.Head().Height() })]
 	for p := range l.All() {
 		if got, want := p.Terms().Access(), accessAt(head, l.own, p.Credential); !got.Equal(want) {
 			return fmt.Errorf("at height %d the access is %v, want %v", head.Height(), got, want)
