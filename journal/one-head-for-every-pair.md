@@ -26,3 +26,8 @@ A newcomer also waits for the changed pages of the machine's live peers. If its 
 A machine that loses power after a move, but before the checkpoint is on its disk, passes no traffic until it has a checkpoint as high again.
 
 `fleet` and `revoke --wait` still count only whole heads, which errs on the side of "not yet".
+
+## What was wrong at first
+
+- The head first refused to move unless every live peer *passed* at the checkpoint. Two peers that a removal had vouched for again then kept each other out for good, which the simulation found. It now needs only their pages.
+- The script of doubts-5 often could not set its scene, on 0.10.0 too. A machine that had just started held its caller for the survey's 2 s, and meanwhile fetched the roster over the caller's link, which then broke. The roster now waits for that traffic. The scene was set in 4 of 4 runs, against 1 of 8 before.

@@ -379,7 +379,8 @@ func (sc *scout) onFront(p *peer, m *wire.Front) {
 	if sc.leavesLine(p) { // pages take at most half of the download's time
 		p.nextAskAt = max(p.nextAskAt, now+(now-asked.at))
 	}
-	if at := now + fillYields*(now-asked.at); at < sc.fillAt {
+	// A contact of a machine that has heard nobody else has its traffic still to come, after the survey.
+	if at := now + fillYields*(now-asked.at); at < sc.fillAt && (!p.Contact || !sc.unsure) {
 		sc.fillAt = at
 		sc.env.After(at-now, sc.fill)
 	}
