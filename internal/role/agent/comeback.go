@@ -14,9 +14,9 @@ const (
 	comebackPause = 1500 * time.Millisecond
 	// After comebackTurn it hangs up and turns to the next replica, since one may be lying.
 	comebackTurn = 20 * time.Second
-	// The machines of a depot that were revoked together turn once in crowdPause between them, or their handshakes would fill a thin uplink for good.
-	// They spread their first dials in the same way, over crowdStart at most.
-	crowdPause, crowdStart = 250 * time.Millisecond, 40 * time.Second
+	// The machines of a depot that were revoked together act once in crowdPause between them, or they would fill a thin uplink.
+	// Each still dials within crowdStart, and asks about every crowdAsks. Only the turns have no such limit, since each is a handshake.
+	crowdPause, crowdStart, crowdAsks = 250 * time.Millisecond, 45 * time.Second, 12 * time.Second
 )
 
 // A comeback is how a revoked machine returns once approvers have reinstated it:
@@ -67,7 +67,7 @@ func (c *comeback) ask() {
 			return false
 		}
 		c.call = nil
-		later(a.env, &c.timer, comebackPause, c.ask)
+		later(a.env, &c.timer, min(max(comebackPause, c.crowdTime()), crowdAsks), c.ask)
 		c.pace()
 		c.take(found.Credential)
 		return true
