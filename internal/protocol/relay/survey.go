@@ -17,8 +17,8 @@ type survey struct {
 	// echoing are those of them that owe an echo after a stall, and echoed those that have sent it.
 	echoing, echoed []*tie
 	// onlyStall says that the machine was sure before that, so one echo will do. Stalls counts those since it was last sure.
-	onlyStall bool
-	stalls    int
+	onlyStall, crowded bool
+	stalls             int
 	// begun is set once it has reached anything, which starts its time.
 	begun, resting bool
 	since, until   time.Duration
@@ -44,11 +44,18 @@ func (r *Relay) replace(doubted func(*tie) bool) {
 // maxStalls is how many stalls in a row begin a survey again. A host that stalls all the time must still let peers in.
 const maxStalls = 3
 
+// A Stall is a short gap in a machine's running.
+type Stall struct {
+	// Strain is how late the machine's timers have otherwise been.
+	Strain time.Duration
+	// Crowded says that callers were queueing for its processor just before. Those are not held, since each would turn to a link, which costs far more.
+	Crowded bool
+}
+
 // Recheck is Survey after a stall, which may have been a short sleep or only a busy host. The links stay, and each is asked for an echo.
 // That comes behind whatever news was sent meanwhile. If the host dropped any of it, the echo waits for TCP to try again, and the link is replaced.
-// Strain is how late the machine's timers have otherwise been.
-func (r *Relay) Recheck(strain time.Duration, retry func()) {
-	last, s := r.survey, &survey{retry: retry, since: r.env.Uptime(), doubted: slices.Clone(r.ties), onlyStall: true}
+func (r *Relay) Recheck(stall Stall, retry func()) {
+	last, s := r.survey, &survey{retry: retry, since: r.env.Uptime(), doubted: slices.Clone(r.ties), onlyStall: true, crowded: stall.Crowded}
 	if last != nil {
 		s.onlyStall = last.onlyStall || last.begun && s.since >= last.until
 		if len(last.answered) == 0 {
@@ -66,7 +73,7 @@ func (r *Relay) Recheck(strain time.Duration, retry func()) {
 			s.echoing, trip = append(s.echoing, t), max(trip, t.link.RoundTrip())
 		}
 	}
-	wait := moment + 2*trip + lateFactor*strain
+	wait := moment + 2*trip + lateFactor*stall.Strain
 	r.env.After(wait, func() {
 		if r.survey == s && !r.stopped && len(s.answered) == 0 {
 			r.replace(func(t *tie) bool {
@@ -157,7 +164,7 @@ func (r *Relay) endSurvey(s *survey) {
 // Surveyed reports whether traffic with a peer need wait no longer. If it must, more machines are asked.
 func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 	s := r.survey
-	if s == nil || s.begun && r.env.Uptime() >= s.until { // the timer that ends it may wait behind blocks
+	if s == nil || s.onlyStall && s.crowded || s.begun && r.env.Uptime() >= s.until { // the timer that ends it may wait behind blocks
 		return true
 	}
 	r.collect()

@@ -371,6 +371,6 @@ func (a *Agent) startTimers() {
 	if a.cfg.Usable != nil {
 		node.Every(a.env, addressInterval/2, addressInterval*3/2, a.moving.check)
 	}
-	a.wake = wakeWatch{env: a.env, stalled: a.stalled, woke: a.woke}
+	a.wake = wakeWatch{env: a.env, spares: a.meetings.Spares, stalled: a.stalled, woke: a.woke}
 	a.wake.start()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 )
 
 const (
@@ -23,14 +24,18 @@ var errWoken = errors.New("this machine has been asleep")
 // and peer again, it would be later still. So after a short gap it keeps both, and only has a link show that it still works.
 type wakeWatch struct {
 	env node.Env
-	// stalled follows a short gap, and is told how late the machine's timers have otherwise been. Woke follows a long one.
-	stalled func(strain time.Duration)
+	// spares reports whether no callers are queueing for the processor.
+	spares func() bool
+	// stalled follows a short gap, and woke a long one.
+	stalled func(relay.Stall)
 	woke    func()
 
 	lastUptime time.Duration
 	lastTime   time.Time
 	// gap is the longest since the last look.
 	gap, strain time.Duration
+	// crowdedUntil is certainSleep after callers were last seen queueing.
+	crowdedUntil time.Duration
 }
 
 func (w *wakeWatch) start() {
@@ -56,7 +61,7 @@ func (w *wakeWatch) look() {
 	case gap >= certainSleep:
 		w.woke()
 	case gap >= shortestSleep:
-		w.stalled(w.strain)
+		w.stalled(relay.Stall{Strain: w.strain, Crowded: w.lastUptime < w.crowdedUntil})
 	}
 }
 
@@ -65,12 +70,15 @@ func (w *wakeWatch) noteRunning() {
 	if w.env != nil {
 		uptime, now := w.env.Uptime(), w.env.Now().Round(0)
 		w.gap = max(w.gap, uptime-w.lastUptime, now.Sub(w.lastTime))
+		if w.gap < shortestSleep && !w.spares() {
+			w.crowdedUntil = uptime + certainSleep
+		}
 		w.lastUptime, w.lastTime = uptime, now
 	}
 }
 
 // stalled holds new peers until a link has shown that the machine missed nothing.
-func (a *Agent) stalled(strain time.Duration) { a.relay.Recheck(strain, a.reconsider) }
+func (a *Agent) stalled(stall relay.Stall) { a.relay.Recheck(stall, a.reconsider) }
 
 // woke holds all traffic until others have said what the machine missed.
 func (a *Agent) woke() {

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -148,4 +149,23 @@ func TestAHostThatKeepsStallingKeepsItsPeersAndLinksAndLetsNewPeersIn(t *testing
 		t.Errorf("it has dialled %d times", dials)
 	}
 	f.await(200*time.Millisecond, "a new peer", func() bool { return f.send(f.machines[3], m) })
+}
+
+func TestAnOverloadedServerThatStallsSendsNoCallerToALink(t *testing.T) {
+	t.Parallel()
+	const fits, lasting = 22, 12 * time.Second
+	c := newCrowd(t, 4, 130, sim.NewNAT(netip.MustParseAddr("192.0.2.200")))
+	c.slowDown(60, c.server)
+	server := func() *site { return c.server }
+	c.load(time.Second, 3*fits, server)
+	c.links = 0
+	for at := time.Duration(0); at < lasting; at += 2 * time.Second {
+		c.world.After(at, c.server.m.node.Pause)
+		c.world.After(at+800*time.Millisecond, c.server.m.node.Resume)
+	}
+	made := c.load(lasting, 2*fits, server)
+	c.world.Run(inTime)
+	if served := within(inTime, made); c.links > 0 || served < 12*fits/3 {
+		t.Errorf("%d calls were in time, and %d links were opened", served, c.links)
+	}
 }

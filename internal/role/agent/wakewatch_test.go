@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/node"
+	"meshlock/internal/protocol/relay"
 )
 
 // starvedEnv has clocks that run, and timers that never get to.
@@ -29,7 +30,7 @@ func TestLateTimersAreASleepOnlyIfNoMessageWasHandledMeanwhile(t *testing.T) {
 		"a freeze between messages":       {[]time.Duration{4, 8, 14, 18}, true},
 	} {
 		env, slept := new(starvedEnv), false
-		w := wakeWatch{env: env, stalled: func(time.Duration) {}, woke: func() { slept = true }}
+		w := wakeWatch{env: env, spares: func() bool { return true }, stalled: func(relay.Stall) {}, woke: func() { slept = true }}
 		w.start()
 		for _, at := range c.messagesAt {
 			env.uptime = at * time.Second
