@@ -19,7 +19,6 @@ func (s *site) isMobile() bool { return s.m.Status().Relay.Mobile }
 // unplug has a machine take its address from its host, as a real one does.
 func (s *site) unplug() *site {
 	m := s.m
-	s.wan.net.Clock = func() time.Time { return sim.Epoch.Add(s.wan.world.Elapsed()) } // a handheld doubts its relays if their blocks seem old
 	m.config.Address = netip.AddrPortFrom(netip.IPv4Unspecified(), m.node.Address().Port())
 	m.config.HostHas = func(ip netip.Addr) bool { return ip == m.node.Address().Addr() }
 	m.config.Usable = func(ip netip.Addr, _ []trust.Coordinator) netip.Addr {

@@ -55,7 +55,7 @@ type site struct {
 func newWAN(t *testing.T, seed uint64, relays int, edits ...func(*trust.Authority)) *wan {
 	w := &wan{fleet: newFleetOf(t, seed, 4, 0, edits...)}
 	w.world.Network = sim.Network{Delay: oneWay}
-	w.net.Clock = func() time.Time { return time.UnixMilli(0).Add(w.world.Elapsed()) }
+	w.net.Clock = w.date
 	w.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
 		switch m.(type) {
 		case *wire.Hello, *wire.Call:
@@ -275,4 +275,12 @@ func (w *wan) relayWith(identity trust.PublicKey) *site {
 // firstRelay returns the one through which a machine is called first.
 func (w *wan) firstRelay(caller, callee *site) *site {
 	return w.relayWith(circuit.From(circuit.Ranked(&w.net.State.Sight, trust.DepotOf(callee.credential().Depot)), caller.credential().Slot)[0].Machine.Identity)
+}
+
+// date is that of a new block. It is the true time once there is a handheld, which doubts its relays if their blocks seem old.
+func (w *wan) date() time.Time {
+	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.config.HostHas != nil }) {
+		return sim.Epoch.Add(w.world.Elapsed())
+	}
+	return time.UnixMilli(0).Add(w.world.Elapsed())
 }
