@@ -39,7 +39,7 @@ const (
 	motiveRows table = 'Y' // by digest and height: the height of a statement that was sealed before that reason
 
 	soughtRows    table = 'Q' // by identity: someone meant to revoke that machine, which had left
-	keptOutRows   table = 'O' // by the start of an identity: the height of the latest request to keep that machine out
+	keptOutRows   table = 'J' // by the start of an identity: the height of the latest request to keep that machine out
 	suspendedRows table = 'z' // by slot and height: the height of a suspension, or 0 for a resumption
 	standInRows   table = 'Z' // by slot and height: the stand-in of a machine that a statement named there
 	untaggedRows  table = 'T' // by height: the slots from which a stolen signer's removal took tags
