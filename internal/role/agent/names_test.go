@@ -81,16 +81,30 @@ func TestANameNeverUsedIsFoundWithoutTheCoordinator(t *testing.T) {
 	}
 }
 
+func TestTheRosterGivesANameWhenNobodyElseAnswers(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	sought := f.machines[1].Status().Credential
+	f.replica.PowerOff()
+	f.world.Intercept = func(_, _ *sim.Node, message wire.Message) bool {
+		_, answers := message.(*wire.NameAt)
+		return !answers
+	}
+	if found, err := f.find(f.machines[0], sought.Name); err != nil || *found != *sought {
+		t.Fatalf("it found %v: %v", found, err)
+	}
+}
+
 func TestAFalseSlotForANameLeadsNowhere(t *testing.T) {
 	f := newFleet(t, 1, 3)
 	m, sought, other := f.machines[0], f.machines[1].Status().Credential, f.machines[2].Status().Credential
 	f.replica.PowerOff()
 	lies := 0
-	f.world.Intercept = func(_, _ *sim.Node, message wire.Message) bool {
+	f.world.Intercept = func(from, _ *sim.Node, message wire.Message) bool {
 		if at, ok := message.(*wire.NameAt); ok {
 			at.Slot, lies = other.Slot, lies+1
+			return true
 		}
-		return true
+		return from != f.machines[1].node // so that the roster's slot leads nowhere, and only the false one answers
 	}
 	if found, err := f.find(m, sought.Name); err == nil || lies == 0 {
 		t.Fatalf("after %d lies it found %v", lies, found)
