@@ -35,6 +35,7 @@ A heal is valid by the rules of 0.10.0, so every agent applies it. A signer vote
 - **Revoke a machine that the laxer removal kept.** A revocation needs no memory of having been done. But two older cases let the operator accept such a machine, and failed. That version also read the settled proposals of 0.10.0, and would have revoked an accepted machine at the upgrade. The signer now stores the machines when the epoch ends, votes to suspend them, and then forgets them.
 - **A suspended machine can be called `suspended`.** After the repeat it is also cut off, and `resume` would not let it in. `show` now says `cut-off` first.
 - **Voters alone can discount the key's approval.** In 3 of 160 further seeds of D6 the suspected signer gave the last approval, and counted its own. It now refuses to approve. Three more seeds failed because the test did not count a suspension as a refusal; two of those fail on 0.10.0 too.
+- **Only a command that already waits needs to wait for the heal.** In 10 of 48 races on real processes, `approve` exited with 3 and the machine was then revoked. Its second call had come just after the change. That call now waits too.
 - **A timer that always runs.** It drew from the simulation's randomness in every test. It now runs only while something is overtaken.
 
 ## Cost

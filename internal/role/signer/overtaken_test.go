@@ -73,11 +73,17 @@ func TestTheLastApproverOfAnOvertakenRevocationGetsItsReceipt(t *testing.T) {
 	c := newCluster(t, 5)
 	machines := c.enrol(0, 2)
 	c.lockSigners(func() { c.approve(c.propose(1, setBudget(20)).must(), 2) })
-	late := c.submit(4, c.approve(c.propose(3, Draft{Revoke: machines}).must(), 4))
+	p := c.approve(c.propose(3, Draft{Revoke: machines}).must(), 4)
+	beforeChange := c.submit(4, p)
 	c.world.Run(time.Second)
+	c.dropHealVotes()
+	c.await("the other change", func() bool { return c.signers[4].state().Authority().Epoch == 1 })
+	afterChange := c.submit(4, p)
 	c.world.Intercept = nil
-	if receipt := late.must(); receipt.Update != c.entries(trust.KindHeal)[0].Update.Hash() || receipt.Outcomes[0].Refusal != 0 {
-		t.Errorf("the receipt is %+v", receipt)
+	for _, receipt := range []ledger.Receipt{beforeChange.must(), afterChange.must()} {
+		if receipt.Update != c.entries(trust.KindHeal)[0].Update.Hash() || receipt.Outcomes[0].Refusal != 0 {
+			t.Errorf("the receipt is %+v", receipt)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ type voteWait struct {
 
 // awaitsVotes reports whether the votes can still change the outcome of a settled proposal.
 func (a *Approver) awaitsVotes(h *shelf.Held) bool {
-	return h.Change() == nil && a.enforced(h) || a.spares(h)
+	return h.Missing() == 0 && (h.Change() == nil && a.enforced(h) || a.spares(h))
 }
 
 func (a *Approver) awaitVotes(h *shelf.Held, waiters []func(ledger.Receipt, error)) {

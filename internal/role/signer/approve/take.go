@@ -39,6 +39,9 @@ func (a *Approver) Submit(p *proposal.Proposal, done func(ledger.Receipt, error)
 	switch {
 	case err != nil:
 		done(ledger.Receipt{}, err)
+	case a.settled(h) && a.awaitsVotes(h):
+		a.awaitVotes(h, []func(ledger.Receipt, error){done})
+		a.carryOut()
 	case a.settled(h):
 		receipt, err := a.outcome(h)
 		a.answer(h, receipt, err, done)
@@ -59,6 +62,9 @@ func (a *Approver) take(p *proposal.Proposal, approve bool) (*shelf.Held, error)
 	if a.settled(merged) {
 		if merged.Missing() == 0 {
 			a.cfg.Doubts.NoteSpared(merged.Change())
+		}
+		if a.awaitsVotes(merged) {
+			return merged, nil
 		}
 		_, err := a.outcome(merged)
 		return merged, err
