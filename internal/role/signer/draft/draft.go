@@ -22,6 +22,7 @@ import (
 	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/role/signer/rollout"
 	"meshlock/internal/role/signer/shelf"
+	"meshlock/internal/role/signer/theft"
 	"meshlock/internal/role/signer/view"
 	"meshlock/internal/role/signer/vote"
 )
@@ -127,9 +128,13 @@ func (dr *Drafter) write(d Draft, confirmed bool) (p *proposal.Proposal, err err
 	if err != nil {
 		return nil, err
 	}
-	p.Nonce += ledger.NonceAfter(keptOut)
+	least := ledger.NonceAfter(keptOut)
+	if change := p.Change(); change != nil && p.Authority().HasTickets() && change.RemovesStolen(p.Authority()) {
+		least += theft.Traced
+	}
+	p.Nonce += least
 	for _, open := range dr.Shelf.Listed() {
-		if sameRequest(p, &open.Proposal) && open.Nonce >= ledger.NonceAfter(keptOut) && d.Motive.Joins(open.Parts[0].Motive(), open.Reason) && !dr.cancelledBy(open.Hash, dr.View.IsOwn) {
+		if sameRequest(p, &open.Proposal) && open.Nonce >= least && d.Motive.Joins(open.Parts[0].Motive(), open.Reason) && !dr.cancelledBy(open.Hash, dr.View.IsOwn) {
 			return open.Copy(), nil
 		}
 	}

@@ -1,8 +1,6 @@
 package theft
 
 import (
-	"slices"
-
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/ledger"
@@ -37,8 +35,7 @@ func (t *trace) leftovers(removal *trust.Change) (left []Leftover) {
 			l.Holder = roster.Approvers
 		}
 		if b := t.tagged[identityOf(k.Identity)]; b != nil {
-			hidden := b.Grants.Tags(func(g roster.Grant) bool { return slices.Contains(entry.Binding.Grants.All(), g) })
-			l.Tags, l.Since = common(hidden, removal.Authority.HonouredTags(entry.Binding)), b.since
+			l.Tags, l.Since = common(b.among(entry.Binding.Grants), removal.Authority.HonouredTags(entry.Binding)), b.since
 		}
 		if l.Holder != 0 || l.Tags != "" {
 			left = append(left, l)

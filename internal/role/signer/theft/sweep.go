@@ -1,6 +1,7 @@
 package theft
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -16,7 +17,11 @@ import (
 // voteEvery is how often a vote is repeated, since it counts only until the next heal.
 const voteEvery = time.Second
 
-// A Sweeper votes to end the leftovers of each stolen signer's removal, until there are none.
+// Traced is the least nonce of a removal whose plan has named its leftovers, and whose block has all that approvers keep.
+// A removal that 0.10.0 drafted has neither, so signers take nothing away on its account.
+const Traced = 1 << 31
+
+// A Sweeper votes to end the leftovers of each Traced removal, until there are none.
 // It reads no block from before the latest recovery, so all signers find the same.
 type Sweeper struct {
 	view *view.View
@@ -24,8 +29,10 @@ type Sweeper struct {
 	// swept has the removals that have left nothing, and open the traces of the others, as they were in an epoch.
 	swept map[trust.Hash]bool
 	open  map[trust.Hash]*trace
-	epoch uint32
-	busy  bool
+	// recalled has, by stolen signer, a trace up to its removal, once a reinstatement has needed that.
+	recalled map[trust.SignerID]*trace
+	epoch    uint32
+	busy     bool
 }
 
 // Start returns a Sweeper that goes on where the signer's last one stopped.
@@ -35,6 +42,7 @@ func Start(v *view.View, vote func(*trust.Heal)) (*Sweeper, error) {
 	for _, removal := range stored {
 		s.swept[*removal] = true
 	}
+	v.WithoutStolenTags = s.withoutStolenTags
 	s.Advanced()
 	return s, err
 }
@@ -45,32 +53,73 @@ func (s *Sweeper) Advanced() {
 	if s.epoch == head.Authority().Epoch {
 		return
 	}
-	s.epoch, s.open = head.Authority().Epoch, beginTraces(s.view.Ledger.Ledger)
+	s.epoch, s.open, s.recalled = head.Authority().Epoch, beginTraces(s.view.Ledger.Ledger), map[trust.SignerID]*trace{}
 	if maps.DeleteFunc(s.open, func(removal trust.Hash, _ *trace) bool { return s.swept[removal] }); len(s.open) > 0 && !s.busy {
 		s.busy = true
 		s.view.Env.Post(s.sweep)
 	}
 }
 
-// beginTraces begins a trace for each stolen signer. Its key names the signer, and the block that last set the cut-off.
+// removals yields each stolen signer, with the block that last set its cut-off.
+func removals(head *trust.State) iter.Seq2[trust.SignerID, *trust.Header] {
+	return func(yield func(trust.SignerID, *trust.Header) bool) {
+		for id := range trust.SignerID(len(head.Authority().Signers)) {
+			if handOver := head.Authority().HandOver(id); handOver == nil || !handOver.Stolen {
+				continue
+			}
+			at := len(head.Epochs) - 1
+			for at > 0 && !slices.Contains(head.Epochs[at-1].Summary.Authority.NewHandOvers(&head.Epochs[at].Summary.Authority), id) {
+				at--
+			}
+			if !yield(id, &head.Epochs[at].Header) {
+				return
+			}
+		}
+	}
+}
+
+// sharedTrace begins a trace of the blocks that every signer has.
+func sharedTrace(log *ledger.Ledger, id trust.SignerID) *trace {
+	head := log.State()
+	cutOff := head.Authority().HandOver(id).CutOff.Height
+	return newTrace(log, id, cutOff, max(cutOff, head.Summary.Recovered()))
+}
+
+// beginTraces begins one for each Traced removal. Its key names the signer and the removal's block.
 func beginTraces(log *ledger.Ledger) map[trust.Hash]*trace {
-	head, traces := log.State(), map[trust.Hash]*trace{}
-	for id := range trust.SignerID(len(head.Authority().Signers)) {
-		handOver := head.Authority().HandOver(id)
-		if handOver == nil || !handOver.Stolen || !head.Authority().HasTickets() {
-			continue
+	traces := map[trust.Hash]*trace{}
+	for id, header := range removals(log.State()) {
+		traced := func(e *trust.Entry) bool {
+			return e.Update.Change != nil && e.Update.Warrant != nil && e.Update.Warrant.Nonce >= Traced
 		}
-		at := len(head.Epochs) - 1
-		for at > 0 && !slices.Contains(head.Epochs[at-1].Summary.Authority.NewHandOvers(&head.Epochs[at].Summary.Authority), id) {
-			at--
+		if _, err := log.Find(header.Height, traced); err == nil { // a block that cannot be read is reported by whoever next needs it
+			traces[trust.HashOf("theft", codec.Func(func(c *codec.Coder) {
+				header.Code(c)
+				codec.Uint(c, &id)
+			}))] = sharedTrace(log, id)
 		}
-		name := trust.HashOf("theft", codec.Func(func(c *codec.Coder) {
-			head.Epochs[at].Header.Code(c)
-			codec.Uint(c, &id)
-		}))
-		traces[name] = newTrace(log, id, handOver.CutOff.Height, max(handOver.CutOff.Height, head.Summary.Recovered()))
 	}
 	return traces
+}
+
+// withoutStolenTags is for a machine that had gone by a removal, and so escaped its sweep.
+func (s *Sweeper) withoutStolenTags(m ledger.Machine, tags trust.Tagging) trust.Tagging {
+	for id, header := range removals(s.view.Head()) {
+		if m.End.Height > header.Height || tags.Grants.Tags(s.view.Head().Authority().HandOver(id).EndsGrant) == "" {
+			continue
+		}
+		if s.recalled[id] == nil {
+			s.recalled[id] = sharedTrace(s.view.Ledger.Ledger, id)
+		}
+		t := s.recalled[id]
+		for t.reached < header.Height {
+			if s.view.Fatal(t.step()) != nil {
+				return trust.Tagging{Term: tags.Term}
+			}
+		}
+		tags.Tags = tags.Tags.Without(t.tagged[identityOf(m.Identity)].among(tags.Grants))
+	}
+	return tags
 }
 
 // sweep reads only a few blocks at a time, so that a long trace holds up no vote.

@@ -9,6 +9,7 @@ package theft
 
 import (
 	"errors"
+	"slices"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -50,6 +51,14 @@ type resumption struct {
 type tagging struct {
 	roster.Binding
 	since uint64
+}
+
+// among returns those of the tags, if any, that some grants still give.
+func (b *tagging) among(grants roster.Grants) roster.Tags {
+	if b == nil {
+		return ""
+	}
+	return b.Grants.Tags(func(g roster.Grant) bool { return slices.Contains(grants.All(), g) })
 }
 
 func newTrace(log *ledger.Ledger, thief trust.SignerID, cutOff, from uint64) *trace {

@@ -34,6 +34,13 @@ func newWorld() *world {
 	return w
 }
 
+// removal returns the thief's, as this release drafts it.
+func (w *world) removal(cutOff uint64, kept ...trust.Revouch) trust.Update {
+	change := w.Remove(thief, honest, cutOff, true, kept...).Change
+	warrant := trusttest.Must(trust.NewWarrants(w.State.Opened(), Traced, change))[0]
+	return trust.NewApproved(warrant, change, w.Approve(warrant.Statement(w.ID)))
+}
+
 // try seals an update, unless the log refuses it.
 func (w *world) try(u trust.Update) {
 	if _, err := w.Propose(u); err == nil {
@@ -122,7 +129,7 @@ func TestAfterARemovalNoMachineHasMoreAccessThanWithoutTheThief(t *testing.T) {
 			robbed.do(what, by, i, tag)
 			touched[i], story = touched[i] || by == thief, story+fmt.Sprintln(by, what, i, tag)
 		}
-		if robbed.Commit(robbed.Remove(thief, honest, robbed.cutOff, true)); robbed.sweep() {
+		if robbed.Commit(robbed.removal(robbed.cutOff)); robbed.sweep() {
 			swept++
 		}
 		for i := range robbed.machines {
@@ -148,7 +155,7 @@ func TestARenamedMachineLosesOnlyTheTagsThatTheThiefGave(t *testing.T) {
 	w := newWorld()
 	w.do("tag", thief, 0, "b")
 	w.do("rename", honest, 0, "")
-	w.Commit(w.Remove(thief, honest, w.cutOff, true))
+	w.Commit(w.removal(w.cutOff))
 	if w.sweep(); w.TagsOf(w.machines[0]) != w.Tags("a") {
 		t.Errorf("it has the tags %v", w.TagsOf(w.machines[0]).Numbers())
 	}
@@ -167,7 +174,7 @@ func TestAReinstatedMachineStaysOnlyIfTheRemovalKeepsIt(t *testing.T) {
 		if how == "kept" {
 			kept = append(kept, w.Revouch(honest, m))
 		}
-		w.Commit(w.Remove(thief, honest, w.cutOff, true, kept...))
+		w.Commit(w.removal(w.cutOff, kept...))
 		w.sweep()
 		if in, _ := w.access(2); in != (how == "kept") {
 			t.Errorf("%s: it is in: %t", how, in)
@@ -186,5 +193,13 @@ func TestAResumptionInLostBlocksLeavesItsMachineInDoubt(t *testing.T) {
 		if isDoubted := slices.ContainsFunc(doubted, func(k *trust.Credential) bool { return k.Slot == slot }); err != nil || len(left)+len(doubted) != 1 || isDoubted != wantDoubt {
 			t.Errorf("with %d blocks, %d machines are left over and %d in doubt: %v", upTo, len(left), len(doubted), err)
 		}
+	}
+}
+
+func TestARemovalThatAnEarlierReleaseDraftedIsNotSwept(t *testing.T) {
+	w := newWorld()
+	w.do("resume", thief, 1, "")
+	if w.Commit(w.Remove(thief, honest, w.cutOff, true)); w.sweep() {
+		t.Error("signers act on a removal whose keeps they cannot know")
 	}
 }

@@ -163,5 +163,5 @@ func (v *View) TagsAtEnd(k *trust.Credential) trust.Tagging {
 	if v.Fatal(err) != nil || m.End == nil {
 		return trust.Tagging{}
 	}
-	return ledger.TaggingAtEnd(m, v.Ledger.Records())
+	return v.WithoutStolenTags(m, ledger.TaggingAtEnd(m, v.Ledger.Records()))
 }

@@ -36,6 +36,8 @@ type View struct {
 	Replicas func() []node.Link
 	// Ready reports whether the signer has caught up with the log, and so votes.
 	Ready func() bool
+	// WithoutStolenTags takes from the tags of a machine that has gone those which a stolen signer gave, and a rename has hidden.
+	WithoutStolenTags func(ledger.Machine, trust.Tagging) trust.Tagging
 
 	dismissed bool
 }
