@@ -213,7 +213,7 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer) {
 	var link *relayLink
 	switch {
 	case a != nil && (onLink || m.doubtsUDP(a.rounds-1, a.at)):
-		link = m.linkInTurn(in.relay, &a.nextDialAt)
+		link = m.linkInTurn(in.relay, &a.nextDialAt, onLink)
 	case a == nil && (onLink || greeting.ReasonIn(response) != greeting.Behind && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
 		link = m.linkTo(in.relay)
 	}

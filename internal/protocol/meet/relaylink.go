@@ -35,6 +35,9 @@ func (m *Meetings) send(to way, datagram []byte) {
 type udpRecord struct {
 	// worksUntil follows the last that did. lacksUntil follows a contact that only a link got through.
 	worksUntil, lacksUntil time.Duration
+	// dials counts the relays that have been dialled since then in mere doubt, and nextDialAt is when another may be.
+	dials      int
+	nextDialAt time.Duration
 }
 
 func (m *Meetings) noteUDP() { m.udp = udpRecord{worksUntil: m.Uptime() + circuit.UDPProofLife} }
@@ -62,6 +65,22 @@ func (m *Meetings) doubtsUDP(unanswered int, since time.Duration) bool {
 	return unanswered >= circuit.PerDepot-1
 }
 
+// mayDialInDoubt counts a dial that only silence has prompted. A relay that has stood still would spend all its time on a handshake for each waiting call.
+// So a machine dials one relay, or each once if it has had no UDP lately, and after that less and less often until something gets through.
+func (m *Meetings) mayDialInDoubt() bool {
+	u, now, free := &m.udp, m.Uptime(), 1
+	if now < u.nextDialAt {
+		return false
+	}
+	if now >= u.worksUntil {
+		free = len(m.cfg.Head().Settings().Relays)
+	}
+	if u.dials++; u.dials >= free {
+		u.nextDialAt = now + min(2*shortestLead<<min(u.dials-free, maxDoublings), circuit.KeepAlive)
+	}
+	return true
+}
+
 // A relayLink carries to one relay what UDP does not. The datagrams are the same, and all contacts and peers share the link.
 // It is in Meetings.links from its dial until it fails, or has had no session and no request for circuit.KeepAlive.
 type relayLink struct {
@@ -85,7 +104,7 @@ type relayLink struct {
 // linkTo returns the link to a relay. It replaces one on which the relay has gone silent.
 func (m *Meetings) linkTo(relay trust.Relay) *relayLink {
 	slot := relay.Machine.Slot
-	if l := m.links[slot]; l != nil && l.owed && l.link.Silence() >= shortestLead && m.Uptime()-l.owedSince >= shortestLead {
+	if l := m.links[slot]; l != nil && l.silent() {
 		l.Closed(nil, errRelaySilent)
 	}
 	if m.links[slot] == nil {
@@ -95,10 +114,16 @@ func (m *Meetings) linkTo(relay trust.Relay) *relayLink {
 	return m.links[slot]
 }
 
-// linkInTurn is linkTo for one contact. It returns nil in place of dialling while that contact's last link may yet bring the answer.
-func (m *Meetings) linkInTurn(relay trust.Relay, nextDialAt *time.Duration) *relayLink {
-	if m.links[relay.Machine.Slot] == nil && m.Uptime() < *nextDialAt {
-		return nil
+func (l *relayLink) silent() bool {
+	return l.owed && l.link.Silence() >= shortestLead && l.m.Uptime()-l.owedSince >= shortestLead
+}
+
+// linkInTurn is linkTo for one contact, which is sure or only suspects that it needs a link.
+// It dials nothing while that contact's last link may yet bring the answer, and may then return nil.
+func (m *Meetings) linkInTurn(relay trust.Relay, nextDialAt *time.Duration, sure bool) *relayLink {
+	l := m.links[relay.Machine.Slot]
+	if l == nil && m.Uptime() < *nextDialAt || (l == nil || l.silent()) && !sure && !m.mayDialInDoubt() {
+		return l
 	}
 	*nextDialAt = m.Uptime() + m.pause()*3/2
 	return m.linkTo(relay)

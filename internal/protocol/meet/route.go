@@ -121,22 +121,33 @@ func (c *Call) askByLink() {
 	if len(r.untriedByLink) == 0 {
 		return
 	}
-	if r.link == nil { // the copies so far may all have gone nowhere
-		c.sentAt, c.wait = m.Uptime(), c.pause()
+	next := m.linkInTurn(r.untriedByLink[0], &r.nextDialAt, c.callee.LinksOnly || m.LacksUDP())
+	for i := 1; next == nil && r.link == nil && i < len(r.untriedByLink); i++ { // another call may have dialled one
+		next = m.links[r.untriedByLink[i].Machine.Slot]
 	}
-	if next := m.linkInTurn(r.untriedByLink[0], &r.nextDialAt); next != nil {
-		r.link, r.untriedByLink = next, r.untriedByLink[1:]
+	if next != nil {
+		if r.link == nil { // the copies so far may all have gone nowhere
+			c.sentAt, c.wait = m.Uptime(), c.pause()
+		}
+		r.link, r.untriedByLink = next, slices.DeleteFunc(r.untriedByLink, func(relay trust.Relay) bool { return relay.Machine == next.relay.Machine })
+	}
+	if r.link == nil {
+		return
 	}
 	c.ask(r.link.relay, r.link)
 }
 
 // linkFailed turns to the next relay at once. A relay of 0.9.1 hangs up, and serves the machine only on a circuit.
+// Any other relay is down or overloaded, and a circuit through it would do no better.
 func (c *Call) linkFailed(l *relayLink) {
 	i := slices.IndexFunc(c.route.asked, func(a *asked) bool { return a.link == l })
 	if i < 0 || c.state != calling {
 		return
 	}
-	if c.refusedBy(c.route.asked[i]); c.state == calling && len(c.route.untriedByLink) > 0 {
+	if !c.m.cfg.Head().Settings().OldAgentsEnded {
+		c.refusedBy(c.route.asked[i])
+	}
+	if c.state == calling && len(c.route.untriedByLink) > 0 {
 		c.route.nextDialAt = 0
 		c.askByLink()
 	}

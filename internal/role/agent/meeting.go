@@ -61,10 +61,10 @@ func (w *want) callFirst() {
 	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses, LinksOnly: linksOnly, Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: w.called})
 }
 
-// mayLink reports whether a link could do more than the want's call, whose deadline has come. After mere silence it would only add to the load that
-// has made the call slow. But a link may be the only way to an agent of 0.9.1.
-func (w *want) mayLink() bool {
-	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !w.agent.head.Settings().OldAgentsEnded || w.lacksRelays()
+// needsLink reports whether a link, direct or through a relay, could do more than the want's call, whose deadline has come. After mere silence it
+// would only add to the load that has made the call slow. But a link may be the only way to an agent of 0.9.1.
+func (w *want) needsLink() bool {
+	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !w.agent.head.Settings().OldAgentsEnded
 }
 
 // lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.

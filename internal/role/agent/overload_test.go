@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -271,4 +272,34 @@ func TestAnOverloadedServerPartsWithSilentPeersAndCallsFewOfThem(t *testing.T) {
 	if kept := slices.ContainsFunc(gone, isPeer); kept || !isPeer(stays) || len(calls) == 0 || len(calls) > 4 {
 		t.Errorf("it keeps one that has gone: %t, and the one that speaks: %t; it made %d calls", kept, isPeer(stays), len(calls))
 	}
+}
+
+func TestCallsThatWaitForFrozenRelaysDialThemLessAndLessOften(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 94, 3)
+	a, york := w.inner("leeds", "random"), w.hidden("york", 12)
+	w.flows(a, york[0], 8*roundTrip, "relayed")
+	dials := 0
+	w.world.Dialled = func(from *sim.Node, to string) {
+		if from == a.m.node && strings.HasSuffix(to, fmt.Sprint(":", relayPort)) {
+			dials++
+		}
+	}
+	for _, relay := range w.relays {
+		relay.m.node.Pause()
+		w.world.After(10*time.Second, relay.m.node.Resume)
+	}
+	for range 10 {
+		for _, callee := range york[1:] {
+			a.sendPacket(callee)
+		}
+		w.world.Run(time.Second)
+	}
+	if dials > 3 {
+		t.Errorf("it dialled relays %d times in 10 s", dials)
+	}
+	if gap := w.stream(a, york[11], 2*inTime); gap > inTime {
+		t.Errorf("afterwards there was no reply for %v", gap)
+	}
+	w.wantNoContactOnLinks()
 }

@@ -273,7 +273,8 @@ func (w *want) pursue() time.Duration {
 	if lead := w.call.Lead(); lead > 0 {
 		return lead
 	}
-	mayLink := w.mayLink()
+	needsLink := w.needsLink()
+	mayLink := needsLink || w.lacksRelays()
 	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy && !w.call.Present() {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
@@ -286,8 +287,10 @@ func (w *want) pursue() time.Duration {
 	if !mayLink {
 		return searchAfter / 3
 	}
-	w.call.Yield()
-	w.planDetour()
+	if needsLink || len(a.head.Settings().Relays) == 0 { // relays that are silent may only be overloaded, so the call goes on, and no circuit adds to their work
+		w.call.Yield()
+		w.planDetour()
+	}
 	if now >= w.dialAt {
 		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)
 		if w.dial() && !w.vacant {
