@@ -53,10 +53,11 @@ func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 		return
 	}
 	tag, queue := lane.TagOf(datagram), &in.answers
-	if tag == greeting.NoReceipt {
-		queue = &in.repeats
-	} else if tag == 0 {
+	switch tag {
+	case 0:
 		queue = &in.calls
+	case greeting.NoReceipt:
+		queue = &in.repeats
 	}
 	*queue = append((*queue)[max(0, len(*queue)+1-maxUnopened):], r)
 	if tag == 0 && in.waiting() > in.batcher.Size(batchTime) && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
