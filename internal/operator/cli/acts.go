@@ -68,6 +68,9 @@ func (a *app) act(f *actFlags, args []string) error {
 		return a.awaitUnsaved(chosen, control.AsError(err))
 	}
 	result := revocation{Revocation: done}
+	if err == nil && !a.dryRun {
+		err = a.service(a.signer()).KeepRevokedOut(a.ctx, service.Order{Act: f.Act, Motive: f.motive}, f.Revoked, &result.Revocation)
+	}
 	if err == nil && !a.dryRun && pending(result.Proposals...) == nil {
 		err = a.service(a.signer()).CheckPicked(a.ctx, &f.Picking)
 	}

@@ -134,11 +134,19 @@ func (a *app) revokePresent(client *control.Client, closed *depotClosure, motive
 			closed.Later = append(closed.Later, m)
 		}
 	}
-	if len(closed.Machines) == 0 {
-		return nil
+	var revoked []control.Machine
+	for _, depot := range closed.Depots {
+		found, err := call(a, client, control.MachinesRoute, control.Query{Depot: depot, State: control.StateRevoked})
+		if revoked = append(revoked, found...); err != nil {
+			return err
+		}
 	}
-	closed.Revocation, err = a.service(client).RevokeFound(a.ctx, closed.Machines, motive)
-	return err
+	if len(closed.Machines) > 0 {
+		if closed.Revocation, err = a.service(client).RevokeFound(a.ctx, closed.Machines, motive); err != nil {
+			return err
+		}
+	}
+	return a.service(client).KeepRevokedOut(a.ctx, service.Order{Motive: motive}, revoked, &closed.Revocation)
 }
 
 // machinesIn lists the machines of some depots that are in the roster, once each.

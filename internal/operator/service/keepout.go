@@ -29,6 +29,21 @@ func (r *run) keepOut(ctx context.Context, machines []control.Machine) error {
 	return nil
 }
 
+// KeepRevokedOut is for an act on a depot or an owner, whose machines that were revoked earlier must stay out too.
+// It adds to the act's result any that an earlier request has let in meanwhile.
+func (s Service) KeepRevokedOut(ctx context.Context, order Order, revoked []control.Machine, result *control.Revocation) error {
+	r := &run{service: s, Order: order, result: control.Revocation{AlreadyGone: revoked, Proposals: result.Proposals}}
+	err := r.keepOut(ctx, revoked)
+	if err == nil {
+		err = r.checkResult(ctx)
+	}
+	result.Machines, result.Proposals = append(result.Machines, r.result.Machines...), r.result.Proposals
+	if result.Receipt = cmp.Or(r.result.Receipt, result.Receipt); r.pending() {
+		result.Receipt = nil
+	}
+	return err
+}
+
 // guardLeavers is for an order that is about to fail, and may be repeated once other machines have the names of those that left.
 func (r *run) guardLeavers(ctx context.Context) {
 	brief := *r

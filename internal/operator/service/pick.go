@@ -18,6 +18,8 @@ type Picking struct {
 	Depots []string
 	Owner  string
 	Since  uint64
+	// Revoked are those that Pick has passed over for a revocation or a suspension, and that could be reinstated.
+	Revoked []control.Machine
 	// picked has the machines' identities, and behind says why the head that gave them may be old.
 	picked []string
 	behind error
@@ -63,6 +65,7 @@ func (s Service) CheckPicked(ctx context.Context, p *Picking) error {
 
 func (s Service) listPicked(ctx context.Context, p *Picking) (identities []string, _ error) {
 	depots, owner := p.Depots, p.Owner
+	p.Revoked = nil
 	if len(depots) == 0 {
 		depots = []string{""}
 	}
@@ -90,6 +93,8 @@ func (s Service) listPicked(ctx context.Context, p *Picking) (identities []strin
 			switch {
 			case p.Act == control.Reinstate && m.State == control.StateRevoked && m.Revoked == nil:
 				lost = append(lost, m)
+			case p.Act.Blocks() && m.State == control.StateRevoked:
+				p.Revoked = append(p.Revoked, m)
 			case !concerns(p.Act, &m, p.Since):
 			case m.CutOff:
 				cutOff = append(cutOff, m)
