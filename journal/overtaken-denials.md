@@ -27,7 +27,7 @@ A heal is valid by the rules of 0.10.0, so every agent applies it. A signer vote
 - **One vote for each subject.** A replica kept one heal vote for each signer. A denial that only one signer holds would have taken that place for ever. Signers vote for eight subjects a second, in turn, since each sealed heal voids all votes and a large proposal has 313 parts.
 - **The crossing.** If the last approval comes as the seal is on its way, only that signer has the denial. By reasoning that is about one round trip of the three that a seal takes, so a good share of real races. For one second after a change, a signer therefore still takes a complete proposal by mail, if its approvers are still current. A thief could have completed it a second earlier anyway.
 - **Voters must not stall the log.** A leader may lack the removal, and one needed signer may be alone in holding it. So each signer tells the replicas whom it suspects. The leader leaves a key out only if the other running signers are no quorum, so a liar who is not needed censors nobody.
-- **A leader of 0.10.0** cannot hear that. Sealing then waits while the stolen key has an update queued. Voters accept any block that removes the key, so repeating the removal ends the wait. Trusting the leader's word on its release would have let a hijacked coordinator switch the check off.
+- **A leader of 0.10.0** cannot hear that. At first voters refused all the same, so that a hijacked coordinator could not switch the check off. A tester then stopped a half-upgraded log with one update of the stolen key (quorum-2). Voters now refuse only a replica that has said that it listens, and remember that until they restart.
 - **Pending removals bar nothing.** The leader seals a key's open holds before its removal, and those may be honest.
 
 ## Wrong guesses

@@ -23,7 +23,7 @@ type CalledOff struct{ Blocks }
 func (*CalledOff) Kind() Kind { return kindCalledOff }
 
 // Suspects tells a replica for which signers' updates the sender will not vote, because it enforces their overtaken removals.
-// It replaces the last on its link.
+// It replaces the last on its link. A replica sends an empty one to say that it heeds them, which one of 0.10.0 does not.
 type Suspects struct{ Signers []trust.SignerID }
 
 // Code implements codec.Value.

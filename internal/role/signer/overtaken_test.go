@@ -204,6 +204,28 @@ func TestAKeyWhoseRemovalWasOvertakenGainsNothingAndStallsNothing(t *testing.T) 
 	c.submit(4, c.approve(c.propose(3, stolen("signer-0", 0)).must(), 4)).must()
 }
 
+func TestOnlyALeaderThatHeedsSuspectsIsRefusedTheirUpdates(t *testing.T) {
+	t.Parallel()
+	for _, old := range []bool{false, true} {
+		c := newCluster(t, 5)
+		c.overtake(stolen("signer-0", 0), setBudget(20))
+		c.settle()
+		// The leader hears of no suspects. An old one does not say that it would, either.
+		c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+			word, is := m.(*wire.Suspects)
+			return !is || !old && len(word.Signers) == 0
+		}
+		for signer := range c.signers {
+			c.stopAndStart(signer)
+		}
+		c.settle()
+		c.send(c.steal(0, trust.NewRecord(&trust.Cancel{Mandate: trust.Hash{1}})))
+		if c.world.Run(20 * time.Second); (len(c.entries(trust.KindCancel)) > 0) != old {
+			t.Errorf("with an old leader (%t), the log has %d of the key's updates", old, len(c.entries(trust.KindCancel)))
+		}
+	}
+}
+
 func TestAMachineThatTheOvertakingRemovalKeepsIsSuspendedOnce(t *testing.T) {
 	c := newCluster(t, 5)
 	machines := c.enrol(0, 2)

@@ -23,17 +23,11 @@ func (se *Sealer) VoteFor(heal *trust.Heal) {
 }
 
 // checkSuspects refuses a block in which a key acts whose approved removal was overtaken.
-// It lets a block pass that removes that key, so that even a leader of 0.10.0 can seal the repeat.
+// It refuses nothing of a leader of 0.10.0, which would only build the same block again.
 func (se *Sealer) checkSuspects(block *trust.Proposal) error {
 	suspects := se.view.Denials().Suspects()
-	if len(suspects) == 0 || len(block.Entries) == 0 {
+	if len(suspects) == 0 || !slices.Contains(se.voting.heeding, se.voting.asker) {
 		return nil
-	}
-	if change := block.Entries[len(block.Entries)-1].Update.Change; change != nil {
-		suspects = slices.DeleteFunc(suspects, func(id trust.SignerID) bool {
-			handOver := change.Authority.HandOver(id)
-			return handOver != nil && handOver.Stolen
-		})
 	}
 	for i := range block.Entries {
 		if block.Entries[i].Update.NeedsAny(se.view.Head().Authority(), suspects) {
@@ -41,6 +35,13 @@ func (se *Sealer) checkSuspects(block *trust.Proposal) error {
 		}
 	}
 	return nil
+}
+
+// NoteHeeding takes a replica's word that it leaves suspects' updates out. One that is hijacked later cannot take that back.
+func (se *Sealer) NoteHeeding(replica node.Link) {
+	if !slices.Contains(se.voting.heeding, replica.Peer()) {
+		se.voting.heeding = append(se.voting.heeding, replica.Peer())
+	}
 }
 
 // TellSuspects lets a leader that lacks such a removal build blocks that this signer will vote for.

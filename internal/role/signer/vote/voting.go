@@ -30,6 +30,9 @@ type voting struct {
 	// it can be, which is sooner than its sender would repeat it.
 	requests  []request
 	answering bool
+	// asker is the replica whose request is being answered. heeding has those that have said, during this run, that they heed wire.Suspects.
+	asker   trust.PublicKey
+	heeding []trust.PublicKey
 }
 
 type request struct {
@@ -120,6 +123,7 @@ func (se *Sealer) answerSoon() {
 // vote answers a request once all that the answer relies on is on disk.
 func (se *Sealer) vote(r request) {
 	se.CheckAwake()
+	se.voting.asker = r.from.Peer()
 	reply, err := se.voter.Handle(&r.Request)
 	if se.view.Fatal(err) != nil {
 		return
