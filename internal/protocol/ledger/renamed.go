@@ -19,7 +19,7 @@ func renamedRow(name roster.NameHash, identity trust.PublicKey) []byte {
 
 // putFirstName is for a rename that has no row, as in a store of 0.10.0. A credential shows only the first name, and a height by which it had gone.
 func (w *writer) putFirstName(k *trust.Credential, stored reader) {
-	if k == nil || k.Relabelled == 0 || k.HasName(k.First.Name) {
+	if k.Relabelled == 0 || k.HasName(k.First.Name) {
 		return
 	}
 	key := renamedRow(trust.NameHashOf(k.First.Name), k.Identity)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"meshlock/internal/core/codec"
@@ -41,13 +42,18 @@ func (l *Ledger) completeVacated(w *writer, height uint64) error {
 			w.putVacated(m.Credential, m.End.Kind)
 			w.putFirstName(m.Credential, l.reader)
 		}
-		for k := range l.Credentials() {
-			w.putFirstName(k, l.reader)
-		}
-		for _, m := range w.ended {
-			if m != nil {
-				w.putFirstName(m.Credential, l.reader)
+		var relabelled []*trust.Credential
+		err = l.scan(credentialRows.key(), func(key, row []byte) error { // the directory may still be loading, and reports any bad row
+			if k := new(trust.Credential); decode(key, bytes.Clone(row), k) == nil && k.Relabelled > 0 {
+				relabelled = append(relabelled, k)
 			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		for _, k := range relabelled {
+			w.putFirstName(k, l.reader)
 		}
 	}
 	l.vacatedTo = height

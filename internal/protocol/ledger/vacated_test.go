@@ -56,7 +56,7 @@ func TestAFirstNameIsFoundInAStoreThatAnEarlierReleaseWrote(t *testing.T) {
 	older.Delete(vacatedRow.key())
 	older.Delete(renamedRow(name, want.Identity))
 	trusttest.Must(0, db.Write(&older))
-	l = trusttest.Must(Open(db, n.Genesis, n.Verifier))
+	l = trusttest.Must(OpenHead(db, n.Genesis, n.Verifier)) // a block may come before the directory has loaded
 	commit(n.Admit(0, n.NewMachine("hq")))
 	if got := trusttest.Must(l.RenamedFrom(name)); len(got) != 1 || got[0] != want {
 		t.Errorf("got %v", got)
