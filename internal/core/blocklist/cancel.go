@@ -53,8 +53,6 @@ func (c *cancels) height(id trust.SignerID, mandate trust.Hash) uint64 {
 	return 0
 }
 
-func (c *cancels) has(id trust.SignerID, mandate trust.Hash) bool { return c.height(id, mandate) > 0 }
-
 // CancelHeights returns those of the blocks that take back approvals of a denial.
 func (l *List) CancelHeights(d trust.Denial) (heights []uint64) {
 	if u := l.cancellable(d); u != nil {
@@ -77,20 +75,36 @@ func updateOf(d trust.Denial) *trust.Update {
 	return nil
 }
 
-// cancellable returns the update of a denial that a cancellation could end, or nil. That is not so once its epoch has ended,
-// nor if agents of 0.9.1 would go on enforcing its twin.
-func (l *List) cancellable(d trust.Denial) *trust.Update {
-	u := updateOf(d)
-	if u == nil || !u.Warrant.Of(l.whole.Opened()) || !l.whole.Settings().OldAgentsEnded && u.ActsAtOnce(l.whole.Authority()) {
-		return nil
-	}
-	return u
+// heedsCancels reports whether a denial's update is of the epoch that a checkpoint opened, and no agent of 0.9.1 would go on enforcing its twin.
+func heedsCancels(u *trust.Update, opening *trust.Checkpoint) bool {
+	return u.Warrant.Of(opening) && (opening.Summary.Extension.Settings.OldAgentsEnded || !u.ActsAtOnce(&opening.Summary.Authority))
 }
 
-// CalledOff reports whether a denial has too few approvals without those that were taken back.
+// cancellable returns the update of a denial that a new cancellation could end, or nil.
+func (l *List) cancellable(d trust.Denial) *trust.Update {
+	if u := updateOf(d); u != nil && heedsCancels(u, l.whole.Opened()) {
+		return u
+	}
+	return nil
+}
+
+// CalledOff reports whether a denial has too few approvals without those that were taken back in its epoch.
+// That epoch may have ended in the same step of the head. A later cancellation counts for nothing, since voters do not refuse it.
 func (l *List) CalledOff(d trust.Denial) bool {
-	u := l.cancellable(d)
-	return u != nil && u.LacksApprovals(l.whole.Authority(), l.cancels.has)
+	u := updateOf(d)
+	if u == nil {
+		return false
+	}
+	openings, until := l.whole.OpeningsFrom(min(u.Warrant.Epoch, l.whole.EpochAfter())), l.whole.Height()
+	if len(openings) > 1 {
+		if until = openings[1].Header.Height; openings[1].EpochAfter() != u.Warrant.Epoch+1 {
+			return false
+		}
+	}
+	return heedsCancels(u, &openings[0]) && u.LacksApprovals(&openings[0].Summary.Authority, func(id trust.SignerID, mandate trust.Hash) bool {
+		height := l.cancels.height(id, mandate)
+		return height > 0 && height <= until
+	})
 }
 
 // Concerns reports whether an update takes back an approval of a denial that the list keeps.
