@@ -138,7 +138,11 @@ func (a *app) awaitSealed(act control.Act, machines []control.Machine) (*control
 	if !act.Blocks() {
 		machines = nil
 	}
-	return a.service(a.signer()).AwaitRefusal(a.ctx, machines)
+	enforcement, err := a.service(a.signer()).AwaitRefusal(a.ctx, machines)
+	if err != nil {
+		return nil, fmt.Errorf("the %s is sealed and saved, but the machines have not confirmed it: %w", act.Noun(), err)
+	}
+	return enforcement, nil
 }
 
 // isInForce reports whether machines enforce an act that has failed.
