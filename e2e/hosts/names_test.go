@@ -62,11 +62,15 @@ func newNamedPair(t *testing.T) *pair {
 // everyProgramResolves looks a name up once with each.
 func (h *host) everyProgramResolves(name, address string) {
 	h.t.Helper()
-	for _, program := range []string{
+	programs := []string{
 		"./glibc", "./musl", namesVariable + "=lookup " + must(os.Executable()), "dig +search +short",
 		`node -e 'dns.promises.lookup(process.argv[1]).then(a => console.log(a.address))'`,
 		`node -e 'dns.promises.resolve4(process.argv[1]).then(a => console.log(a[0]))'`,
-	} {
+	}
+	if !strings.HasPrefix(address, "100.64.") { // only the agent's own server gives mesh names over TCP
+		programs = append(programs, "dig +search +short +tcp")
+	}
+	for _, program := range programs {
 		if strings.Contains(program, "resolve4") && !strings.Contains(name, ".") && strings.Contains(h.run("cat /etc/resolv.conf"), "search") {
 			continue // it takes no search list
 		}
@@ -144,6 +148,7 @@ func TestA5NamesFollowTheMachinesWithAnInterface(t *testing.T) {
 	p.core.refuse("dig @100.64.0.0 +tries=1 +time=1 b.mesh.internal")
 	port := p.a.run(`nft list ruleset | sed -n 's/.*udp dport \([0-9]*\) iifname.*/\1/p'`)
 	p.core.refuse("dig @%s -p %d +tries=1 +time=1 b.mesh.internal", p.a.address, must(strconv.Atoi(port)))
+	p.core.refuse("dig @%s -p %d +tries=1 +time=1 stranger || grep stranger ../resolver.log", p.a.address, must(strconv.Atoi(port)))
 
 	p.followNames("dig", "dig @100.64.0.0", "curl -sS")
 	p.a.run("meshlock agent configure --dns off; systemctl restart meshlock-agent")
@@ -264,7 +269,7 @@ func TestP6AMemberCannotTakeOverTheShortNameOfAReplica(t *testing.T) {
 	}
 	a.await("dig +short printer.mesh.internal | grep -Fx %s", b.meshAddress())
 	a.run("echo search short.mesh.internal >>/etc/resolv.conf")
-	a.await("dig +search +short printer | grep -Fx 10.0.0.3")
+	a.run("dig +search +short printer | grep -Fx 10.0.0.3")
 }
 
 // useResolved starts systemd-resolved on a, with some services for glibc's look-ups. Installing it replaces a machine's resolver,
