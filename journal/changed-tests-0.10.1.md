@@ -1,0 +1,65 @@
+# Tests that 0.10.1 changed
+
+A fault test may be replaced only by one as strict. These verdicts are a second reader's, who made none of the changes, and are model-labelled. They cover each change to an existing test, script, fixture or checker from 97afe14d to 5e7cda88. They come from reading, unless a row gives a run. Added tests, and edits that only follow a new name or signature, are left out.
+
+## Weaker
+
+| Test | How | State |
+|---|---|---|
+| `TestTwoMachinesWithCredentialsNewerThanTheirHeadsNeedNoThird` | Its two pairs were swapped. The old order was run, and fails: a machine that has moved to a checkpoint keeps an honest peer out that is further behind. | Not restored. It narrows P6, as the price of doubts-5 ([why](one-head-for-every-pair.md)). No expected failure shows it. |
+| `TestOneCallersProofHoldsUpNoOtherCaller`, now `TestAfterOneCallersProof…` | The second caller may now bring its page. The 500 ms stay. | Not restored; the same price. |
+| `TestTwoMachinesThatMeetInAHotelStayMobile`, now `…SettleThere` | It asserts the opposite. No issue withdrew the old behaviour by name. | Not restored. It is the price of [life-4](bugs/bug-life-4-small-site-turns-mobile.md), and is in the changelog. |
+| `TestAnEndWithoutUDPMakesTheSameContactOnOneLink` | It failed, and its workload got a block every 5 s, so no machine goes stale. | Accepted. The old workload fails at 4 of 8 seeds, on 97afe14d and now, since a stale machine may dial a relay. The limits stay. |
+| `relays/overloaded-relays-answer-nobody` | A process was added that makes the kernel schedule the relays more finely, which eases the fault. The rest is stricter: 60% of the time needed and not 80%, 4.5 calls a second in 5 s and not 3.25 in 10 s, a revocation, and the recovery. | Neither version was run for this table. It asks for less than DL4: the rush is 1.7 times the capacity, and half of the capacity passes. |
+| `e2e/hosts/names_test.go` | It no longer requires that reverse look-ups of mesh addresses stay away from the LAN's resolver, or that mesh names resolve over TCP at any resolver. | Not restored. The changelog withdraws both, though the issue named only short names. |
+| The same file | It had dropped `dig +tcp` for outside names too, and a stranger's outside query at the diversion's port. It awaited a replica's short name, and so allowed a wrong answer first. | Restored. |
+| `field/login-page-where-no-machine-is` | It no longer checked other ports during a login. | Restored for the revoked machine's address. A gateway beyond the head's last address gets every port during a login. |
+| `TestAQueryThatAResolverSendsBackDoesNotGoRound` | 3 rounds, not 2. | Accepted: a lost query is now repeated twice. |
+| `TestABusyCalleeRationsItsArithmeticForRings`, now `…ChecksNoRingsSignature` | A busy callee had to check 500 rings a second, and now checks none. | Follows the call's redesign. Nothing here shows that a callee which stays busy hears a ring. |
+| `TestD6NoChangeUndoesWhatMachinesEnforce` | A kept machine may be ended once a removal without `--keep` was drafted, even one that was never approved. It is stricter otherwise: the log must agree with a quorum, and an unasked heal fails. | Not restored. |
+| `names/hosts-resolver-refuses-its-containers` | It failed now and then, and now waits up to 5 s for what took 0.14 s. | Accepted. The script is new in this release. |
+| `TestCopiesThatAreSealedAfresh…`, and `overload` in the agent's tests | Two seals, not one, after a pause. Two calm seconds before the rush. | Accepted. Both are new in this release. |
+
+## Fixtures' dates
+
+The blocks of the agent's WAN and of the relay's tests now follow the simulated clock. They start in 1970, as before, unless the test has a handheld. No limit or seed changed, so they are as strict as on 97afe14d. But true dates were tried first, and were given up when three tests failed.
+
+With true dates in the WAN, two of the three now pass. The third is `TestAMachineThatHearsNothingElseLearnsFromItsPeer`, whose case "a head after 3s" misses its 3 s when the other machine calls:
+
+| Code | Dates | Seeds that fail, of 8 | Its own seed |
+|---|---|---|---|
+| 97afe14d | 1970 | 2 | passes |
+| 0.10.1 | 1970 | 2 | passes |
+| 0.10.1 | true | 3 | fails |
+
+So that case passes by its seed, and did before. The cause was not traced.
+
+## Following a promise that was withdrawn
+
+| Tests | What was withdrawn | What they require now |
+|---|---|---|
+| `revoke_wait`, `service/enforcement_test.go`, `api/api-wait-never-completes`, four scripts of `monitoring`, `field/download-through-ten-networks`, `field/handover-leaves-handheld-settled`, `field/wait-excuses-a-sites-only-machine` | A wait that excuses machines | A plain wait fails, and an allowed share is exact. |
+| `census/sites_test.go` (deleted) | Sites in the census | `TestAPlainWaitFailsWhileAnyMemberHasNotConfirmed` |
+| `sim/ends` (three tests), `ends/talking-machine-expires` | Revocation of a lasting machine for silence | It stays suspended. The month has an operator revoke it. |
+| `ends/dead-machines-behind-a-new-router`, `upgrades/machines-dead-before-the-upgrade` | An end where silence cannot be judged | The machines stay in and are named. So life-5 and life-6 are `fixed` by the opposite result. |
+| `ends/ended-pod-does-not-join-at-its-restart`, its control | A revoked pod that joins again | `suspensions/revoked-pod-joins-again` forbids it. |
+| `thrift_test.go` (four tests, deleted) | The delay of writes | `TestP3AnIdleMachineKeepsEachHeadThroughAPowerCut` |
+| `TestNewRulesNeverMeetOldTags` (deleted), `TestA2EarlierRules…`, `TestP7ALaterCheckpoint…` | A head for each pair | One head decides. The second has lost its one case that grants access. |
+| Short names in `e2e/hosts`, `meshdns`, `gate/names_test.go`, `lib/lan_resolver.py` and three scripts of `names` | Short names | The full name gives the member or fails, and is not told to the LAN. |
+| `daemon/visit_test.go`, `field/login-page-at-a-machines-address` | Login pages that open unasked | Nothing leaves unasked. A login opens more: the web ports of all addresses beyond the head's last. |
+| `blocklist` (its model, and one test), `TestVR2…`, `TestG4…`, `denial_of_restored_signer` | A revocation that ends with its ticket | It stays. The model allows one hold for each ticket that is not burnt, and no longer for each that is unspent. |
+| `TestWhatMissesItsEpoch…` (three successors), `TestAMachineKnownOnlyByItsEntry…`, `revoke_in_gap`, `TestAStricterRemoval…` | An overtaken denial that waits for a repeat | The log gets its effect. |
+| `TestARemovalThatIsOutStands…` (two successors) | A discarded approval that still counts | It completes nothing, and calls off nothing that a quorum enforces. |
+| `TestAHealGivesNoMachineBack…` | A heal that takes a tag given after the restore | The tag stays. |
+
+## As strict
+
+- `denial_left_over` and `TestARemovalIsNotDoneWhile…` keep the new heal away, by 2 s or by dropping votes, to reach the same alarm.
+- `TestAFalseSlotForANameLeadsNowhere`, `TestACalleeTakesNoMoreCallsWhileConfirmsQueue…` and `TestAnEmptyMachineTalks…` check the same thing in the new design.
+- `names/dead-resolver-ends-tcp-dns` changed only its set-up. `restores/backup-passes-a-replica-that-lost-blocks` deletes a store where it damaged one, and changed before any fix.
+- `ends/talking-machine-expires` now has its machines on one bridge. Its firewall drops TCP between them only where the kernel filters bridges.
+- Userspace tests keep 8 probes, where the product now has 60. The simulation's new costs are zero by default.
+
+## Stricter
+
+The gate's model (`TestP7EveryPairHas…`), `TestAMachineThatReturnedInLostBlocks…`, `TestAnAcceptedPermitRevokesWithEveryReplicaDown`, `TestAReleaseThatALaggingSigner…`, `TestOnlyOffersOfLargeSegments…`, `TestAStoreThatGoesDuringItsBackup…`, `TestA5NamesResolveThroughSystemdResolved`, `access_rules`, `recovery/reinstate-ignores-lost-blocks`, the helper `atHead`, and the runner's empty network namespace.
