@@ -19,6 +19,9 @@ type survey struct {
 	// onlyStall says that the machine was sure before that, so one echo will do. Stalls counts those since it was last sure.
 	onlyStall, crowded bool
 	stalls             int
+	// sole is the only node that answered the surveys before this one, which began at soleSince. It cannot vouch for itself, so its limit runs from then.
+	sole      trust.PublicKey
+	soleSince time.Duration
 	// begun is set once it has reached anything, which starts its time.
 	begun, resting bool
 	since, until   time.Duration
@@ -60,6 +63,10 @@ func (r *Relay) Recheck(stall Stall, retry func()) {
 		s.onlyStall = last.onlyStall || last.begun && s.since >= last.until
 		if len(last.answered) == 0 {
 			s.stalls = last.stalls + 1
+		} else if len(last.answered) == 1 {
+			if s.sole, s.soleSince = last.answered[0].link.Peer(), last.since; s.sole == last.sole {
+				s.soleSince = last.soleSince
+			}
 		}
 	}
 	if r.stopped || s.stalls >= maxStalls {
@@ -168,6 +175,9 @@ func (r *Relay) Surveyed(peer trust.PublicKey) bool {
 		return true
 	}
 	r.collect()
+	if s.sole == peer && peer != (trust.PublicKey{}) && r.env.Uptime() >= s.soleSince+surveyLimit {
+		return true
+	}
 	if r.enough(s.answered, peer) || s.onlyStall && slices.ContainsFunc(s.answered, func(t *tie) bool { return slices.Contains(s.echoed, t) && t.link.Peer() != peer }) {
 		return true
 	}
