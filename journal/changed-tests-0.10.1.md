@@ -1,6 +1,6 @@
 # Tests that 0.10.1 changed
 
-A fault test may be replaced only by one as strict. These verdicts are a second reader's, who made none of the changes, and are model-labelled. They cover each change to an existing test, script, fixture or checker from 97afe14d to 5e7cda88. They come from reading, unless a row gives a run. Added tests, and edits that only follow a new name or signature, are left out.
+A fault test may be replaced only by one as strict. These verdicts are a second reader's, who made none of the changes, and are model-labelled. They cover each change to an existing test, script, fixture or checker from 97afe14d to cb91768d. They come from reading, unless a row gives a run. Added tests, and edits that only follow a new name or signature, are left out.
 
 ## Weaker
 
@@ -17,6 +17,8 @@ A fault test may be replaced only by one as strict. These verdicts are a second 
 | `TestAQueryThatAResolverSendsBackDoesNotGoRound` | 3 rounds, not 2. | Accepted: a lost query is now repeated twice. |
 | `TestABusyCalleeRationsItsArithmeticForRings`, now `…ChecksNoRingsSignature` | A busy callee had to check 500 rings a second, and now checks none. | Follows the call's redesign. Nothing here shows that a callee which stays busy hears a ring. |
 | `TestD6NoChangeUndoesWhatMachinesEnforce` | A kept machine may be ended once a removal without `--keep` was drafted, even one that was never approved. It is stricter otherwise: the log must agree with a quorum, and an unasked heal fails. | Not restored. |
+| `TestUP3TheSwitchNeedsAQuorum…` | It failed when a new message shifted its seed. An old replica that led at the switch now has 3 s and one more change to step down. | Not restored. Its author measured 1.5 s, and says that the test passed only by its seed. |
+| `TestG3TheLeaderSealsTheDenialOfASignerThatHasDied` | It failed likewise, and now repeats once on `ErrSignAgain`. | Accepted: the command repeats too, as it did in 0.10.0. |
 | `names/hosts-resolver-refuses-its-containers` | It failed now and then, and now waits up to 5 s for what took 0.14 s. | Accepted. The script is new in this release. |
 | `TestCopiesThatAreSealedAfresh…`, and `overload` in the agent's tests | Two seals, not one, after a pause. Two calm seconds before the rush. | Accepted. Both are new in this release. |
 
