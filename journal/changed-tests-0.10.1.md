@@ -10,7 +10,7 @@ A fault test may be replaced only by one as strict. These verdicts are a second 
 | `TestOneCallersProofHoldsUpNoOtherCaller`, now `TestAfterOneCallersProof…` | The second caller may now bring its page. The 500 ms stay. | Not restored; the same price. |
 | `TestTwoMachinesThatMeetInAHotelStayMobile`, now `…SettleThere` | It asserts the opposite. No issue withdrew the old behaviour by name. | Not restored. It is the price of [life-4](bugs/bug-life-4-small-site-turns-mobile.md), and is in the changelog. |
 | `TestAnEndWithoutUDPMakesTheSameContactOnOneLink` | It failed, and its workload got a block every 5 s, so no machine goes stale. | Accepted. The old workload fails at 4 of 8 seeds, on 97afe14d and now, since a stale machine may dial a relay. The limits stay. |
-| `relays/overloaded-relays-answer-nobody` | A process was added that makes the kernel schedule the relays more finely, which eases the fault. The rest is stricter: 60% of the time needed and not 80%, 4.5 calls a second in 5 s and not 3.25 in 10 s, a revocation, and the recovery. | Neither version was run for this table. It asks for less than DL4: the rush is 1.7 times the capacity, and half of the capacity passes. |
+| `relays/overloaded-relays-answer-nobody` | A process was added that makes the kernel schedule the relays more finely, which eases the fault. Without it the new build failed both of its author's runs. The rest is stricter: 60% of the time needed and not 80%, 4.5 calls a second in 5 s and not 3.25 in 10 s, a revocation, and the recovery. | Neither version was run for this table. It asks for less than DL4: the rush is 1.7 times the capacity, and half of the capacity passes. |
 | `e2e/hosts/names_test.go` | It no longer requires that reverse look-ups of mesh addresses stay away from the LAN's resolver, or that mesh names resolve over TCP at any resolver. | Not restored. The changelog withdraws both, though the issue named only short names. |
 | The same file | It had dropped `dig +tcp` for outside names too, and a stranger's outside query at the diversion's port. It awaited a replica's short name, and so allowed a wrong answer first. | Restored. |
 | `field/login-page-where-no-machine-is` | It no longer checked other ports during a login. | Restored for the revoked machine's address. A gateway beyond the head's last address gets every port during a login. |
