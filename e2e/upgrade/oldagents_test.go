@@ -139,6 +139,7 @@ func TestUP5AnOrderThatAnOldAgentHoldsIsNotDismissed(t *testing.T) {
 		return node.Await(f.ctx, "ready", func(s control.Status) bool { return s.Ready })
 	}))
 	f.approve(f.Signers[1], f.propose(f.Signers[0], "policy", "set", "--budget", "7"))
+	time.Sleep(2 * time.Second) // within a second of the change, the other signers would still take the order and carry it out
 	f.must(f.Signers[4].Start())
 	f.start(holder)
 	f.expectHead(f.status(f.Signers[0]).Height, f.Signers[4], guest.Node)

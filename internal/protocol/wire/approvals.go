@@ -22,8 +22,11 @@ type CalledOff struct{ Blocks }
 // Kind implements Message.
 func (*CalledOff) Kind() Kind { return kindCalledOff }
 
+// HeedsSuspects stands in the Running of a replica that reads Suspects, in place of the signature, which a replica of 0.10.0 leaves zero.
+var HeedsSuspects = trust.Signature{1}
+
 // Suspects tells a replica for which signers' updates the sender will not vote, because it enforces their overtaken removals.
-// It replaces the last on its link. A replica sends an empty one to say that it heeds them, which one of 0.10.0 does not.
+// It replaces the last on its link.
 type Suspects struct{ Signers []trust.SignerID }
 
 // Code implements codec.Value.

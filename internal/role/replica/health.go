@@ -90,7 +90,7 @@ func (r *Replica) tellHealth(to ...*conn) {
 			c.link.SendFirst(standby)
 		}
 		if c.told == nil {
-			c.link.SendFirst(wire.Encode(&wire.Running{Release: r.cfg.Release, Rules: trust.Rules}))
+			c.link.SendFirst(wire.Encode(&wire.Running{Release: r.cfg.Release, Rules: trust.Rules, Signature: wire.HeedsSuspects}))
 		}
 		if r.ticks%healthTicks == 0 || !bytes.Equal(c.told, frame) {
 			c.told = frame

@@ -228,9 +228,6 @@ func (l *links) Opened(link node.Link) {
 // welcome starts all that servers do on a link, whether it has opened with its role or the log has just given it one.
 func (l *links) welcome(c *conn) {
 	l.closeSurplus(c)
-	if c.role == roleSigner { // before any request for a vote
-		c.link.SendFirst(wire.Encode(&wire.Suspects{}))
-	}
 	l.r.beginStamps(c)
 	l.r.bulletins.Greet(c.link)
 	if c.role == roleReplica {

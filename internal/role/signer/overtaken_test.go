@@ -212,8 +212,10 @@ func TestOnlyALeaderThatHeedsSuspectsIsRefusedTheirUpdates(t *testing.T) {
 		c.settle()
 		// The leader hears of no suspects. An old one does not say that it would, either.
 		c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
-			word, is := m.(*wire.Suspects)
-			return !is || !old && len(word.Signers) == 0
+			if word, is := m.(*wire.Running); is && old {
+				word.Signature = trust.Signature{}
+			}
+			return m.Kind() != new(wire.Suspects).Kind()
 		}
 		for signer := range c.signers {
 			c.stopAndStart(signer)

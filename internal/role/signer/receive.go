@@ -106,8 +106,7 @@ func (h *replicaLinks) Received(link node.Link, message wire.Message) {
 		s.mail.Repeat(link, wire.Encode(s.sealer.Report(m)))
 	case *wire.Running:
 		s.rollout.NoteReplica(link, m)
-	case *wire.Suspects:
-		s.sealer.NoteHeeding(link)
+		s.sealer.NoteReplica(link, m)
 	case *wire.Health:
 		s.health.NoteHealth(link, m)
 		s.approver.Resubmit()

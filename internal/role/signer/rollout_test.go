@@ -3,7 +3,6 @@ package signer
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"meshlock/internal/core/proposal"
 	"meshlock/internal/core/trust"
@@ -57,8 +56,6 @@ func TestUP3TheSwitchNeedsAQuorumOfUpgradedSignersAndMostReplicas(t *testing.T) 
 	c.passForOld(c.signers[3].node, c.replicas[0].node)
 	c.enact(theSwitch, 0, 1)
 	c.enact(refill("signer-1"), 0, 1)
-	c.world.Run(3 * time.Second) // it may have led at the switch, and the others then hold an election
-	c.enact(refill("signer-2"), 0, 1)
 	if c.replicas[0].Status().Leader {
 		t.Error("an old replica leads after the switch")
 	}

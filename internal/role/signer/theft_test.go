@@ -9,7 +9,6 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/core/trust/trusttest"
 	"meshlock/internal/protocol/wire"
-	"meshlock/internal/role/signer/revoke"
 	"meshlock/internal/sim"
 )
 
@@ -53,11 +52,7 @@ func TestG3TheLeaderSealsTheDenialOfASignerThatHasDied(t *testing.T) {
 		t.Fatalf("its signer has spent %d", spent)
 	}
 	c.signers[0].node.Restart()
-	repeat := c.revoke(0, targets...)
-	if errors.Is(repeat.wait(), revoke.ErrSignAgain) { // it drew the ticket that its disk had forgotten, and a command then asks again
-		repeat = c.revoke(0, targets...)
-	}
-	if receipt := repeat.must(); receipt.Update == (trust.Hash{}) || receipt.Outcomes[0].Refusal != 0 {
+	if receipt := c.revoke(0, targets...).must(); receipt.Update == (trust.Hash{}) || receipt.Outcomes[0].Refusal != 0 {
 		t.Fatalf("the repeated command gets %+v", receipt)
 	}
 }

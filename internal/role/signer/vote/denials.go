@@ -26,7 +26,7 @@ func (se *Sealer) VoteFor(heal *trust.Heal) {
 // It refuses nothing of a leader of 0.10.0, which would only build the same block again.
 func (se *Sealer) checkSuspects(block *trust.Proposal) error {
 	suspects := se.view.Denials().Suspects()
-	if len(suspects) == 0 || !slices.Contains(se.voting.heeding, se.voting.asker) {
+	if heeds, known := se.voting.heeding[se.voting.asker]; len(suspects) == 0 || known && !heeds {
 		return nil
 	}
 	for i := range block.Entries {
@@ -37,11 +37,12 @@ func (se *Sealer) checkSuspects(block *trust.Proposal) error {
 	return nil
 }
 
-// NoteHeeding takes a replica's word that it leaves suspects' updates out. One that is hijacked later cannot take that back.
-func (se *Sealer) NoteHeeding(replica node.Link) {
-	if !slices.Contains(se.voting.heeding, replica.Peer()) {
-		se.voting.heeding = append(se.voting.heeding, replica.Peer())
+// NoteReplica learns whether a replica leaves suspects' updates out. One that is hijacked later cannot take that back.
+func (se *Sealer) NoteReplica(replica node.Link, word *wire.Running) {
+	if se.voting.heeding == nil {
+		se.voting.heeding = map[trust.PublicKey]bool{}
 	}
+	se.voting.heeding[replica.Peer()] = se.voting.heeding[replica.Peer()] || word.Signature == wire.HeedsSuspects
 }
 
 // TellSuspects lets a leader that lacks such a removal build blocks that this signer will vote for.

@@ -30,9 +30,9 @@ type voting struct {
 	// it can be, which is sooner than its sender would repeat it.
 	requests  []request
 	answering bool
-	// asker is the replica whose request is being answered. heeding has those that have said, during this run, that they heed wire.Suspects.
+	// asker is the replica whose request is being answered. heeding says of each that has greeted the signer whether it heeds wire.Suspects.
 	asker   trust.PublicKey
-	heeding []trust.PublicKey
+	heeding map[trust.PublicKey]bool
 }
 
 type request struct {
