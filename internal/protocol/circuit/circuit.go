@@ -175,7 +175,8 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 	if s.cfg.Tunnel == nil || len(head.Settings().Relays) == 0 || !head.Entry(callee).Occupied() {
 		return nil
 	}
-	relays, now := Ranked(head, head.Entry(callee).Depot), s.Uptime()
+	relays := slices.DeleteFunc(Ranked(head, head.Entry(callee).Depot), func(r trust.Relay) bool { return !serves(head, r) })
+	now := s.Uptime()
 	if len(relays) == 0 {
 		return nil
 	}

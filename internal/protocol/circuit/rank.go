@@ -18,10 +18,11 @@ func serves(head *trust.Sight, r trust.Relay) bool {
 	return !head.Gone(r.Machine) && !head.Standing(r.Machine.Slot).Suspended()
 }
 
-// Ranked returns the named relays that serve, in the order in which a depot uses them.
+// Ranked returns the named relays that are still members, in the order in which a depot uses them. Suspended ones come last.
+// They carry no calls, but a site that reaches only relays must still hear of their resumption from them.
 // The order is by a hash of both, so depots spread evenly and a change of one relay moves few of them.
 func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
-	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return !serves(head, r) })
+	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return head.Gone(r.Machine) })
 	scores := make(map[uint32]trust.Hash, len(relays))
 	for i, r := range relays {
 		relays[i] = located(head, r)
@@ -31,6 +32,11 @@ func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
 		}))
 	}
 	slices.SortFunc(relays, func(a, b trust.Relay) int {
+		if serves(head, a) && !serves(head, b) {
+			return -1
+		} else if serves(head, b) && !serves(head, a) {
+			return 1
+		}
 		first, second := scores[a.Machine.Slot], scores[b.Machine.Slot]
 		return bytes.Compare(first[:], second[:])
 	})
