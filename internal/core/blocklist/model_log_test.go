@@ -78,7 +78,7 @@ func (l *log) restored() *log {
 // healed supersedes a rival as honest signers would. It is nil while approvers have something to repeat.
 func (l *log) healed(rival *log) *log {
 	return l.grow(rival.State.Head().Hash, func(next *log) bool {
-		heal := supersede.NextHeal(supersede.Log{Head: l.State, Directory: l.Directory}, rival.State, supersede.Disowned)
+		heal := supersede.NextHeal(supersede.Log{Head: l.State, Directory: l.Directory, Fork: l.fork}, rival.State, supersede.Disowned)
 		if heal == nil || heal.Final == nil || !next.commit(next.VoteFor(heal)) {
 			return false
 		}
@@ -87,6 +87,23 @@ func (l *log) healed(rival *log) *log {
 		}
 		return true
 	})
+}
+
+// fork is what a signer reads from its blocks about the time at which two logs parted.
+func (l *log) fork(p supersede.Parting) *supersede.Fork {
+	stateAt := func(height uint64) *trust.State {
+		state, _, err := l.Begin().Rehearse(l.Blocks[:height])
+		return trusttest.Must(state, err)
+	}
+	fork := &supersede.Fork{Early: stateAt(p.Likely), Late: stateAt(p.AtMost)}
+	for _, block := range l.Blocks[p.Likely:] {
+		for _, e := range trusttest.Must(block.Entries()) {
+			if e.Update.Heal != nil {
+				fork.Heals = append(fork.Heals, e.Update.Heal)
+			}
+		}
+	}
+	return fork
 }
 
 // above returns what a node at an earlier whole head has, once it has this log's checkpoint and none of its pages.

@@ -276,10 +276,10 @@ func (w *world) fork() bool {
 	return w.grow(w.image.restored())
 }
 
-// heal makes the live log owe all that the lost branch had not undone.
+// heal makes the live log owe all that the lost branch has done since the fork, and not undone.
 func (w *world) heal() bool {
 	if w.healed = w.grow(w.top().healed(w.lost.log)); w.healed {
-		leader, standing := &w.nodes[0], w.lost.acted&^w.lost.undone
+		leader, standing := &w.nodes[0], w.lost.acted&^w.lost.undone&^w.image.acted
 		leader.acted, leader.undone = leader.acted|standing, leader.undone&^standing
 	}
 	return w.healed
