@@ -56,7 +56,7 @@ func (v View) requestItems(u *trust.Update) (items []string) {
 	}
 	machines := noteIn(u.Record).Machines
 	if ledger.IsBarrier(u) {
-		return []string{"a request to amend machines found some as wished, and no signer's earlier amendment may follow it"}
+		return []string{"a request to amend machines found some as wished, and no signer's earlier amendment of them may follow it"}
 	} else if ledger.IsKeepOut(u) {
 		text = "it was out already, and no earlier request may let it in" + strings.TrimSuffix("; "+text, "; "+noReason)
 	} else if len(machines) == 0 {

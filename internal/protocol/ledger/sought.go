@@ -45,6 +45,12 @@ func (l *Ledger) Requested(m Machine, records []*trust.Logged) (bool, error) {
 	return old.Requested(m.End.Height), err
 }
 
+// LastSought returns the height of the latest request that names an identity, or 0.
+func (l *Ledger) LastSought(identity trust.PublicKey) (height uint64, _ error) {
+	_, err := l.get(keptOutRows.key(identity[:8]...), number(&height))
+	return height, err
+}
+
 // KeptOut returns the height of this epoch's latest request to keep out a machine that an approved action lets in, or 0.
 func (l *Ledger) KeptOut(action trust.Action) (latest uint64, _ error) {
 	head, identities := l.State(), [][8]byte(nil)

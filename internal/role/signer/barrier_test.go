@@ -11,6 +11,11 @@ import (
 )
 
 func TestNoEarlierAmendmentFollowsABarrier(t *testing.T) {
+	t.Run("for all machines", func(t *testing.T) { testBarrier(t, false) })
+	t.Run("for its machine", func(t *testing.T) { testBarrier(t, true) })
+}
+
+func testBarrier(t *testing.T, named bool) {
 	c := newFirm(t)
 	machine := c.enrol(2, 1)[0]
 	c.settle()
@@ -22,7 +27,11 @@ func TestNoEarlierAmendmentFollowsABarrier(t *testing.T) {
 	earlier, unsealed := c.amend(0, wish), func() int { return len(c.signers[0].outbox.Unsealed(trust.SequenceControl)) }
 	c.await("the amendment is signed", func() bool { return unsealed() == 1 })
 	signed := *c.signers[0].outbox.Unsealed(trust.SequenceControl)[0]
-	c.amend(1).must()
+	if named {
+		c.amend(1, Wish{Machine: machine}).must()
+	} else {
+		c.amend(1).must()
+	}
 	c.want(earlier.wait(), retry.ErrBehind)
 	c.world.Intercept = nil
 	sending := c.signers[1].outbox.Submit(signed) // a copy that was still on its way
@@ -31,6 +40,25 @@ func TestNoEarlierAmendmentFollowsABarrier(t *testing.T) {
 	c.wantTags(machine)
 	c.amend(0, wish).must()
 	c.wantTags(machine, "till")
+}
+
+func TestABarrierEndsNoAmendmentOfAnotherMachine(t *testing.T) {
+	c := newFirm(t)
+	machines := c.enrol(2, 2)
+	c.settle()
+	c.world.Intercept = func(from, _ *sim.Node, m wire.Message) bool {
+		_, submits := m.(*wire.Submit)
+		return !submits || from != c.signers[0].node
+	}
+	earlier := c.amend(0, Wish{Machine: machines[0], Add: []string{"till"}})
+	c.await("the amendment is signed", func() bool { return len(c.signers[0].outbox.Unsealed(trust.SequenceControl)) == 1 })
+	before := c.signers[1].state().Height()
+	if c.amend(1, Wish{Machine: machines[1]}).must().Head.Height <= before {
+		t.Fatal("no barrier was logged")
+	}
+	c.world.Intercept = nil
+	earlier.must()
+	c.wantTags(machines[0], "till")
 }
 
 func TestNoWishIsFulfilledWhileAnApprovedAmendmentWaits(t *testing.T) {
