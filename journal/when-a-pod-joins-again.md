@@ -17,8 +17,12 @@ A suspension's holder is in the roster. The cause of a revocation is not, and a 
 - **Repeat the join under the old identity,** and have a signer sign the cause. The signer could judge the token too, before the keys are replaced. But the request needs a node key that has been erased, and could be admitted after a recovery.
 - **Ask a replica** (`AskWhyOut`). Its word proves nothing. A liar can only make a machine that is out use a valid token, which a thief with the disk can do anyway.
 
+The first version left on an idle suspension without knowing that its token worked (tiller-1). Deleting that step looked smallest, on the wrong guess that the signers would end the pod anyway. They do not, since it answers them again, so it stayed suspended for ever (wild-3, with `idle`). Now the question names the token, which the agent reads from its file again, and the pod keeps its identity while the replica calls the token spent.
+
+The replica also gives no cause if the machine ended under a person's suspension, or a person asked to keep it out once it was out (tiller-3 and tiller-4). An act on its whole depot counts as that.
+
 What it costs:
 
 - Replicas of 0.10.0 skip the question, so an ended pod waits until one that it knows is upgraded, or it loses its volume.
-- A pod that silence ended gives up its identity before its token is judged. If the token is spent, neither `resume` nor `reinstate` brings it back.
+- A replica judges only the token's uses, withdrawal and expiry. If the join is refused for another cause, or another pod takes the last use first, neither `resume` nor `reinstate` brings the pod back.
 - A pod that is stopped before it hears of a person's order still tries to leave. If that reaches the log, it joins again.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -140,6 +141,9 @@ if a person has revoked or suspended it.`,
 				return err
 			}
 			options.Enrolment = enrolment
+			if file, err := os.Stat(tokenFile); err == nil && file.Mode().IsRegular() { // a pipe can be read only once
+				options.RereadEnrolment = func() (*agent.Enrolment, error) { return a.unattendedEnrolment(tokenFile) }
+			}
 			return daemon.RunAgent(a.ctx, options)
 		}),
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	Drain func()
 	// Enrolment is for an agent to join with, unless it is a member. It may be nil.
 	Enrolment *agent.Enrolment
+	// RereadEnrolment reads that from its file again. It may be nil.
+	RereadEnrolment func() (*agent.Enrolment, error)
 }
 
 // A life is one run of a role, from start to failure.

@@ -47,17 +47,22 @@ func (d *agentDaemon) rejoinAfterLapses(ctx context.Context, e agent.Enrolment) 
 	tick := time.NewTicker(lapsePoll)
 	defer tick.Stop()
 	var wasIn, leftIdle bool
+	var lapse agent.Lapse
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
 		}
-		lapse, _ := awaitLiving(ctx, d.supervisor, func(m *machine, done func(agent.Lapse, error)) {
+		if lapse != agent.NoLapse {
+			e = d.renewed(e)
+		}
+		grant := e.Token.Grant
+		lapse, _ = awaitLiving(ctx, d.supervisor, func(m *machine, done func(agent.Lapse, error)) {
 			if m.agent == nil {
 				done(agent.LapseUnknown, nil)
 			} else {
-				done(m.agent.Lapse(), nil)
+				done(m.agent.Lapse(grant), nil)
 			}
 		})
 		var err error
@@ -73,6 +78,16 @@ func (d *agentDaemon) rejoinAfterLapses(ctx context.Context, e agent.Enrolment) 
 			d.Log.Warn("this machine has ended, and cannot join again yet", "error", err)
 		}
 	}
+}
+
+// renewed takes the token that the file has now, since the one from the start may have expired.
+func (d *agentDaemon) renewed(e agent.Enrolment) agent.Enrolment {
+	if d.RereadEnrolment != nil {
+		if fresh, err := d.RereadEnrolment(); err == nil && fresh.Token.Network == e.Token.Network {
+			return *fresh
+		}
+	}
+	return e
 }
 
 func (d *agentDaemon) rejoin(ctx context.Context, e agent.Enrolment) error {

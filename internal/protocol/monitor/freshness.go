@@ -72,6 +72,9 @@ func (f *Freshness) hear(date uint64) {
 // Age returns the time since the last new head or beacon was due here, or since the start.
 func (f *Freshness) Age() time.Duration { return f.table.Env.Uptime() - f.freshAt }
 
+// Heard reports whether a head or a beacon has come since the start.
+func (f *Freshness) Heard() bool { return f.date > 0 }
+
 // Stale reports whether the node may be missing newer heads.
 func (f *Freshness) Stale() bool { return f.Age() > StaleAfter }
 

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/edge/disk"
 	"meshlock/internal/protocol/wire"
 )
@@ -12,7 +13,7 @@ import (
 type Lapse uint8
 
 const (
-	// LapseUnknown is for a machine that does not know yet, or that a person has shut out.
+	// LapseUnknown is for a machine that does not know yet, that a person has shut out, or whose token is spent.
 	LapseUnknown Lapse = iota
 	// NoLapse is a machine that is in, by a fresh head.
 	NoLapse
@@ -26,18 +27,20 @@ const (
 	LapseLeft
 )
 
-// Lapse returns what the machine knows, and has it ask the replicas if it is out and does not know why.
-func (a *Agent) Lapse() Lapse {
+// Lapse returns what the machine knows. If it is out, it asks the replicas why, and whether the token that it holds still admits anyone.
+func (a *Agent) Lapse(token trust.Grant) Lapse {
 	switch l := &a.leaving; {
 	case a.keys.hasLeft():
 		return LapseLeft
-	case !a.keys.departed && (a.self.credential == nil || a.ShutOut() || a.feed.Stale()):
-	case !a.keys.departed && a.isIdle() && a.Term().Idle > 0 && !a.keys.cloned:
-		return LapseIdle
-	case !a.keys.departed:
+	case !a.keys.departed && (a.self.credential == nil || a.ShutOut() || a.feed.Stale() || !a.feed.Heard()):
+	case !a.keys.departed && (!a.isIdle() || a.Term().Idle == 0 || a.keys.cloned):
+		l.why = nil
 		return NoLapse
-	case l.why == nil:
-		l.askWhy()
+	case l.why == nil || l.token != token.Key || !l.fits(l.why):
+		l.askWhy(token)
+	case l.why.Spent: // its identity is the only way back
+	case !a.keys.departed:
+		return LapseIdle
 	case l.why.Silence:
 		return LapseSilence
 	case l.why.Over:
@@ -55,22 +58,35 @@ func (a *Agent) ShutOut() bool {
 	return a.self.gone || a.keys.departed || a.self.suspended && !a.isIdle() || a.denied() != nil
 }
 
-// askWhy takes a replica's word. A liar can only make a machine that is out, and has a valid token, use that token.
-func (l *leaving) askWhy() {
+// askWhy takes a replica's word. A liar can only make a machine that is out try its token, or stay out.
+func (l *leaving) askWhy(token trust.Grant) {
 	if a := l.agent; l.asking == nil {
-		l.asking = a.client.Ask(func(tag uint64) wire.Message { return &wire.AskWhyOut{Tag: tag} }, func(m wire.Message) bool {
+		l.asking = a.client.Ask(func(tag uint64) wire.Message {
+			return &wire.AskWhyOut{Tag: tag, Token: token.Key, Uses: token.Uses, Expires: token.Expires}
+		}, func(m wire.Message) bool {
 			why, ok := m.(*wire.WhyOut)
 			if !ok {
 				return false
 			}
-			if l.asking = nil; why.Admitted > 0 && a.keys.departed && (a.keys.credential == nil || why.Admitted >= a.keys.credential.Admitted) {
-				l.why = why
+			if l.asking = nil; l.fits(why) {
+				if l.why, l.token = why, token.Key; why.Spent {
+					a.env.Log().Warn("this machine is out, and its token is used up, withdrawn or expired")
+				}
 			} else {
 				a.env.Post(a.client.PreferAnother)
 			}
 			return true
 		})
 	}
+}
+
+// fits reports whether an answer is about the machine as it is now: still in the roster, or at the end of its latest admission.
+func (l *leaving) fits(why *wire.WhyOut) bool {
+	keys := l.agent.keys
+	if !keys.departed {
+		return why.Admitted == 0
+	}
+	return why.Admitted > 0 && (keys.credential == nil || why.Admitted >= keys.credential.Admitted)
 }
 
 func (k *keyring) hasLeft() bool { return k.departed && k.yielded && !k.cloned }

@@ -48,7 +48,7 @@ func TestOnlyAPersonsSuspensionShutsAMachineOut(t *testing.T) {
 	f.commit(f.net.Suspension(1, 0, held.keys).Update(nil))
 	f.awaitStanding(idle, agent.StandingSuspended)
 	f.awaitStanding(held, agent.StandingSuspended)
-	if idle.ShutOut() || !held.ShutOut() || held.Lapse() != agent.LapseUnknown || idle.Lapse() == agent.LapseIdle {
-		t.Errorf("the lasting, idle machine: %v, %v; the held one: %v, %v", idle.ShutOut(), idle.Lapse(), held.ShutOut(), held.Lapse())
+	if idle.ShutOut() || !held.ShutOut() || held.Lapse(trust.Grant{}) != agent.LapseUnknown || idle.Lapse(trust.Grant{}) == agent.LapseIdle {
+		t.Errorf("the lasting, idle machine: %v, %v; the held one: %v, %v", idle.ShutOut(), idle.Lapse(trust.Grant{}), held.ShutOut(), held.Lapse(trust.Grant{}))
 	}
 }

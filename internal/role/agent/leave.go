@@ -14,8 +14,9 @@ type leaving struct {
 	// saved is set once the replicas hold the departure, or an earlier end of the machine.
 	saved   bool
 	waiters []func(error)
-	// why is what a replica has said of the machine's end, and asking the question under way.
+	// why is what a replica has said of the machine's end and of token, and asking the question under way.
 	why    *wire.WhyOut
+	token  trust.PublicKey
 	asking *client.Call
 }
 

@@ -281,7 +281,7 @@ func (r *Replica) received(from *conn, message wire.Message) {
 	case *wire.AskReinstated:
 		r.tellOwn(waiter{from, m.Tag})
 	case *wire.AskWhyOut:
-		r.tellWhyOut(waiter{from, m.Tag})
+		r.tellWhyOut(waiter{from, m.Tag}, m)
 	case *wire.PostBulletin:
 		r.postBulletin(waiter{from, m.Tag}, m.Bulletin)
 	case *wire.Crowd:
