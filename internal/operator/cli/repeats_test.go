@@ -26,7 +26,7 @@ func closeDepot(t *testing.T, depot string, closed uint64, machines control.Mach
 		answer(server, control.UnsureRoute, nil)
 		answer(server, control.RevokeRoute, control.Receipt{Height: 11})
 		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {
-			return slices.DeleteFunc(slices.Clone(machines), func(m control.Machine) bool { return m.Depot != q.Depot }), nil
+			return slices.DeleteFunc(slices.Clone(machines), func(m control.Machine) bool { return m.Depot != q.Depot || q.State == control.StateRevoked }), nil
 		})
 		asked = takeWithdrawals(server)
 	})("depot", "close", "--yes", depot)
