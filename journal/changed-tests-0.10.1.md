@@ -65,3 +65,15 @@ So that case passes by its seed, and did before. The cause was not traced.
 ## Stricter
 
 The gate's model (`TestP7EveryPairHas…`), `TestAMachineThatReturnedInLostBlocks…`, `TestAnAcceptedPermitRevokesWithEveryReplicaDown`, `TestAReleaseThatALaggingSigner…`, `TestOnlyOffersOfLargeSegments…`, `TestAStoreThatGoesDuringItsBackup…`, `TestA5NamesResolveThroughSystemdResolved`, `access_rules`, `recovery/reinstate-ignores-lost-blocks`, the helper `atHead`, and the runner's empty network namespace.
+
+## Changed after that reading
+
+Each of these was changed because it failed, and has had no second reader.
+
+| Test | How |
+|---|---|
+| `depots/thief-passes-if-source-restarted` | Its set-up tells a half-fetched roster by the bytes sent, since `status` now shows the checkpoint. The verdict is unchanged. |
+| `machines/half-caught-up-machine-lets-a-revoked-peer-in` | Its line sometimes broke before the first call was through. It now sets the scene again, up to four times. The verdict is taken once, and 0.10.0 still fails it. |
+| `restores/restored-signer-looks-stolen` | It expected a revocation on a doubled ticket to end with `lapsed`. It now requires that it stays, with `unsealed`. |
+| The blocklist's model | A heal no longer owes what was sealed before the fork. The old property required upkeep8-3. |
+| `TestUP5AnOrderThatAnOldAgentHolds…` | It waits 2 s before the absent signer returns, as `denial_left_over` does. |

@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options and what failed. A decision still stands unless its line says otherwise.
-[Status](status.md) says what works and what is open, and [bugs](bugs/index.md) has an entry for each that was worked on. [The status of 0.9.1](status-of-0.9.1.md) has the older bugs. [The status of 0.9.0](status-of-0.9.0.md) has the speed targets.
+[Status](status.md) says what works and what is open, and [bugs](bugs/index.md) has an entry for each that was worked on. [The status of 0.10.0](status-of-0.10.0.md) has the last figures at full size, and [that of 0.9.1](status-of-0.9.1.md) the older bugs. [The status of 0.9.0](status-of-0.9.0.md) has the speed targets.
 
 ## The log and its rules
 
@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Four ways in which a lost branch still gave wrong answers](what-a-lost-branch-knew.md)
 - [Runs that look the same to a node](restores-that-cannot-be-told.md). Partly replaced by [branches-and-runs](branches-and-runs.md).
 - [No success from an old head](stale-heads.md)
+- [The state at the fork](the-state-at-the-fork.md)
 
 ## Revocations and signers
 
@@ -63,6 +64,12 @@ Each entry records one design decision: the problem, the options and what failed
 - [Answers by time rest on the signers' stamps](stamps.md)
 - [A proposal proves itself](proposal-files.md)
 - [A discard is a record in the log](discards.md)
+- [A ticket that is used twice](a-ticket-used-twice.md)
+- [A quorum carries out an overtaken denial](overtaken-denials.md)
+- [A discard ends a denial that came after it](discards-and-denials.md)
+- [Requests that find nothing to do](requests-that-find-nothing-to-do.md)
+- [Barriers for amendments](barriers-for-amendments.md)
+- [What a thief leaves](what-a-thief-leaves.md)
 
 ## Tokens and permits
 
@@ -73,6 +80,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [Tokens and permits are records in the log](tokens-and-permits-are-records.md)
 - [Tokens and permits at any signer](tokens-at-any-signer.md)
 - [Repeating a command that makes secrets](repeated-secrets.md)
+- [Shares of a permit](shares-of-a-permit.md)
+- [When a pod joins again](when-a-pod-joins-again.md)
 
 ## How changes reach machines
 
@@ -97,6 +106,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [One way to fetch: progress is proved](one-way-to-fetch.md)
 - [Links: one event queue for each node, and guards beneath TLS](links.md)
 - [Floods from many addresses](many-addresses.md)
+- [One head for every pair](one-head-for-every-pair.md)
+- [Staleness by lag](staleness-by-lag.md)
 
 ## Tunnels and hosts
 
@@ -119,6 +130,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [Sharing a host with other programs](sharing-a-host.md)
 - [Root in a service's directory](root-in-a-services-directory.md)
 - [Packaging, and testing it without a spare machine](packaging.md)
+- [Calls under overload](calls-under-overload.md)
+- [Taking fewer queries](taking-fewer-queries.md)
 
 ## Disks and restarts
 
@@ -151,6 +164,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [A revocation's reason follows it as a note](reasons-for-revocations.md)
 - [Reports of a host's faults say what was seen](reports-of-what-was-seen.md)
 - [Wrong answers that look like right ones](known-issues-that-look-like-right-runs.md)
+- [No guess of place](no-guess-of-place.md)
 
 ## The lab and the simulation
 
@@ -183,6 +197,7 @@ Each entry records one design decision: the problem, the options and what failed
 - [Review of the tests that changed since 0.8.0](review-of-changed-tests.md)
 - [A second reading of the tests that 0.10.0 changed](changed-tests-0.10.md)
 - [The README's tests in ten minutes](short-tests.md)
+- [Tests that 0.10.1 changed](changed-tests-0.10.1.md)
 
 ## Measurements
 

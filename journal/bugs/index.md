@@ -1,4 +1,4 @@
-# The bugs that 0.8.0 and 0.9.1 worked on
+# The bugs that releases have worked on
 
 Each entry says who found the bug, how it showed, its cause, the fix and its test. Some were made by an earlier fix in this list.
 [Known issues](../../docs/known-issues.md) lists those that are open, and [`cases`](../../e2e/outside/cases) has each one's script.
@@ -734,3 +734,166 @@ Each entry says who found the bug, how it showed, its cause, the fix and its tes
 - [A briefly paused machine took a revoked peer's queued packets](bug-whole-lead-1-paused-machine-answers-revoked-peer.md)
 - [`token withdraw --depot` succeeded for a depot that never existed](bug-withdrawal-for-a-mistyped-depot.md)
 - [A revocation missed the machines of a lost branch](bug-a-ticket-that-a-lost-branch-spent.md)
+
+## 0.10.1
+
+An entry may cover several finds that have one cause.
+
+| | |
+|---|---|
+| ballot-1 | [A name skipped its renamed last holder](bug-ballot-1-name-skips-its-renamed-holder.md) |
+| ballot-3 | [The plan that made a reinstated machine a relay said that nothing changes](bug-ballot-3-plan-of-a-returning-relay.md) |
+| ballot-4 | [A machine that was reinstated before its join had finished never joined](bug-ballot-4-reinstated-before-its-first-start.md) |
+| ballot-5 | [A restart with a spent token erased a revoked machine's identity](bug-ballot-5-restart-erases-a-revoked-identity.md) |
+| ballot-6 | [A repeated `depot close --yes` revoked machines that were moved in](bug-ballot-6-repeated-closure-revokes-a-moved-machine.md) |
+| ballot-7 | [`sign` said "Admitted" for a suspended machine](bug-ballot-7-sign-succeeds-for-a-suspended-machine.md) |
+| ballot-9 | [A held change undid a later "That is so already"](bug-ballot-9-held-change-undoes-so-already.md) |
+| ballot-10 | [A retag that had timed out undid a later one](bug-ballot-10-earlier-retag-undoes-a-later-one.md) |
+| ballot-11 | [`leave` succeeded for a reinstated machine that stayed in](bug-ballot-11-leave-misses-a-reinstatement.md) |
+| ballot-12 | [One signer's proposals stopped the tokens of any number of signers](bug-ballot-12-one-proposer-stops-many-tokens.md) |
+| ballot-15 | [After a rename, a plan named a machine that it spared](bug-ballot-15-plan-shows-an-old-name.md) |
+| ballot-16 | [`approve` exited with 3 and did not say that it had revoked machines](bug-ballot-16-refused-approval-revokes-the-others.md) |
+| ballot-17 | [A restart ended an ephemeral pod's suspension](bug-ballot-17-restart-ends-a-suspension.md) |
+| ballot-18 | [A reinstatement disarmed the guard of a name](bug-ballot-18-reinstatement-disarms-a-guard.md) |
+| chores-2 | [`revoke` did not list the token of a machine that had been moved](bug-chores-2-revoke-hides-a-moved-machines-token.md) |
+| chores-4 | [`signer add --votes` gave a cold signer votes](bug-chores-4-cold-signer-is-given-votes.md) |
+| chores-5 | [A sheet's garbled owner was logged in silence](bug-chores-5-sheet-garbles-an-owner.md) |
+| chores-8 | [A revocation that was sealed as its twin lost its reason and its permit's count](bug-chores-8-twin-loses-the-motive.md) |
+| chores-9 | [Before the switch, `--release` held up a stolen signer's removal](bug-chores-9-release-waits-for-the-switch.md) |
+| core-1 | [A `suspend` that exited with 0 was undone by an earlier `resume`](bug-core-1-earlier-resume-undoes-a-suspension.md) |
+| core-2 | [A `revoke` that exited with 0 was undone by an earlier reinstatement](bug-core-2-earlier-reinstatement-undoes-a-revocation.md) |
+| core-3 | [A thief's machine outlived the removal if it had been reinstated](bug-core-3-thiefs-machine-is-reinstated.md) |
+| core-4 | [After a fork had healed, one machine's restart suspended a good machine](bug-core-4-restart-revives-a-suspension.md) |
+| core-5 | [A machine whose reinstatement was repeated after a restore never came back](bug-core-5-repeated-reinstatement.md) |
+| core-6 | [One signer's repeat did not end an overtaken suspension](bug-core-6-repeated-suspension.md) |
+| core-7 | [A restored signer's suspension ended with no alarm, if it had suspended that machine before](bug-core-7-suspension-ends-without-an-alarm.md) |
+| core-8 | [A rename kept a proposal from a signer that was off](bug-core-8-rename-hides-a-proposal.md) |
+| core-9 | [`audit` refused a true log, for good](bug-core-9-audit-refuses-a-true-log.md) |
+| core-10 | [A refused reinstatement took effect later](bug-core-10-refused-reinstatement-takes-effect.md) |
+| core-11 | [A higher head of a healed branch undid what approvers had done since](bug-core-11-second-heal-repeats-the-first.md) |
+| core-12 | [After any reinstatement, a heal revoked a machine that the rival never had](bug-core-12-reinstatement-seems-to-wrap-addresses.md) |
+| core-13 | [A machine that the thief resumed during its removal stayed in](bug-core-13-thiefs-resumption-outlives-its-removal.md) |
+| core-14 | [The reinstatement of a machine with a reserved address timed out for ever](bug-core-14-reserved-address-hangs.md) |
+| core-15 | [The plan of a dismissal named none of the thief's machines](bug-core-15-dismissal-hides-machines.md) |
+| core-16 | [A discarded release stopped its signer from revoking](bug-core-16-discarded-release-freezes.md) |
+| core-17 | [A signer that was behind left a reinstated machine out of a list, and said that the revocation was spreading](bug-core-17-lagging-signer-skips-a-machine.md) |
+| doubts-1 | [After a power cut, an idle machine's head moved backward](bug-doubts-1-idle-head-goes-back.md) |
+| doubts-2 | [An overtaken revocation never reached a machine that was off](bug-doubts-2-overtaken-revocation.md) |
+| doubts-3 | [An overtaken removal left the thief's machine in, for a machine that was off](bug-doubts-3-overtaken-removal.md) |
+| doubts-4 | [A laxer removal let a machine back in that a stricter one had shut out](bug-doubts-4-laxer-removal-wins.md) |
+| doubts-5 | [A machine that had jumped past a revocation let the revoked peer in](bug-doubts-5-half-caught-up.md) |
+| doubts-6 | [One needed signer that refused a change stopped all sealing](bug-doubts-6-one-refusal-stalls-sealing.md) |
+| doubts-7 | [A discarded approval revoked machines](bug-doubts-7-discarded-approval-revokes.md) |
+| doubts-8 | [A restored signer used a ticket twice, and a blocked machine was back in](bug-doubts-8-restored-signer-ends-a-revocation.md) |
+| doubts-9 | [A restarted signer forgot an unsealed rename, which then ended one of its revocations](bug-doubts-9-forgotten-rename-ends-a-revocation.md) |
+| doubts-10 | [A rename kept a thief's tag through the removal](bug-doubts-10-rename-keeps-a-thiefs-tag.md) |
+| doubts-11 | [The repeat of a `revoke` that timed out revoked the next holder of a leaver's name](bug-doubts-11-repeat-revokes-a-leavers-successor.md) |
+| doubts-12 | [Two agents of 0.9.1 that were off when rules were enforced passed forbidden traffic](bug-doubts-12-old-agents-pass-forbidden-traffic.md) |
+| doubts-13 | [A guest network got a laptop's web requests for a reinstated member](bug-doubts-13-guest-network-gets-a-reinstated-members-requests.md) |
+| doubts-14 | [A guest network answered the queries that a program sent to a member](bug-doubts-14-guest-network-answers-for-a-members-dns.md) |
+| doubts-15 | [Past a reserved range, TCP for the next members left in clear](bug-doubts-15-reserved-range-sends-the-next-member-in-clear.md) |
+| doubts-17 | [A signer that was left on 0.9.1 could revoke nobody after step 4](bug-doubts-17-old-signer-cannot-revoke.md) |
+| doubts-19 | [A rename broke every forward to that machine](bug-doubts-19-rename-breaks-a-forward.md) |
+| doubts-20 | [Reverse look-ups that overlapped got a hash for a name](bug-doubts-20-overlapping-reverse-look-ups-get-a-hash.md) |
+| doubts-21 | [A partly refused reinstatement was finished later from another signer's copy](bug-doubts-21-partly-sealed-reinstatement.md) |
+| doubts-23 | [A stolen key went on working after its removal was overtaken](bug-doubts-23-stolen-key-outlasts-its-removal.md) |
+| drowsy-1 | [A machine that kept stalling never let its only neighbour in](bug-drowsy-1-stalling-machine-never-lets-its-neighbour-in.md) |
+| drowsy-3 | [After its relays were suspended and resumed, a site that reaches only relays was out for good](bug-drowsy-3-resumed-relay-is-never-dialled-again.md) |
+| filter-3 | [A restart reset allowed connections at a port that both listens and calls](bug-filter-3-restart-resets-a-shared-port.md) |
+| filter-5 | [A revoked machine's short name led to it over the LAN](bug-filter-5-revoked-short-name-goes-outside.md) |
+| filter-6 | [Without a roster, a member's short name gave another host](bug-filter-6-lost-heads-give-the-lans-answer.md) |
+| filter-7 | [A host that asks over TCP lost all names when its first resolver was down](bug-filter-7-dead-resolver-ends-tcp-dns.md) |
+| filter-8 | [A narrow firewall on loopback broke the LAN's short names and DNS over TCP](bug-filter-8-firewall-breaks-the-lans-names.md) |
+| filter-11 | [256 idle streams stalled every look-up over TCP](bug-filter-11-idle-streams-stall-tcp-dns.md) |
+| filter-12 | [The agent denied every name that contained `mesh.internal`](bug-filter-12-agent-hides-the-replicas-names.md) |
+| filter-13 | [A member that served DNS to its LAN gave guests the fleet's names](bug-filter-13-forwarder-publishes-the-roster.md) |
+| filter-14 | [After a crash, the log said that a server had tried to call its callers](bug-filter-14-log-invents-a-refused-call.md) |
+| filter-17 | [On a slow line, containers lost all outside names](bug-filter-17-slow-line-ends-containers-dns.md) |
+| filter-19 | [After a recovery, the preview missed machines that lose access](bug-filter-19-preview-misses-unknown-machines.md) |
+| filter-20 | [Closed TCP connections pushed a live UDP flow out of the filter](bug-filter-20-closed-connections-push-out-udp.md) |
+| history-1 | [`revoke --wait` exited with 0 while a whole site was cut off](bug-history-1-waits-excuse-a-cut-off-site.md) |
+| history-2 | [Two sites with one subnet and one router address passed for one](bug-history-2-twin-sites-pass-for-one.md) |
+| history-3 | [A shared permit passed its daily limit](bug-history-3-shared-permit-passes-its-limit.md) |
+| libs-1 | [A Multipath TCP connection outlived a revocation](bug-libs-1-multipath-connection-outlives-a-revocation.md) |
+| libs-2 | [The agent deleted a default route that had one of the three highest metrics](bug-libs-2-agent-deletes-a-default-route.md) |
+| libs-3 | [The agent dropped a query that had the option ZONEVERSION](bug-libs-3-query-with-zone-version-is-dropped.md) |
+| libs-4 | [On a narrow path that drops ICMP, a command with `--permit` never reached the signer](bug-libs-4-permit-hangs-on-a-narrow-path.md) |
+| libs-5 | [In userspace, a spell of loss left connections hanging](bug-libs-5-userspace-upload-hangs-after-loss.md) |
+| life-1 | [A permit that two signers had accepted approved its own proposals](bug-life-1-permit-approves-itself.md) |
+| life-2 | [`revoke --owner` left one of the owner's machines in, if the signer was behind](bug-life-2-owner-misses-a-machine.md) |
+| life-3 | [An ephemeral machine could miss that it is ephemeral, and was revoked while it ran](bug-life-3-machine-misses-that-it-is-ephemeral.md) |
+| life-4 | [A small site that got new addresses turned mobile](bug-life-4-small-site-turns-mobile.md) |
+| life-8 | [A pod that ended while it was down stayed out, and a revoked one came back](bug-life-8-ended-pod-stays-out.md) |
+| life-11 | [A signer that had accepted a permit served no desk and no local read without a quorum](bug-life-11-accepted-permit-needs-a-quorum.md) |
+| life-12 | [A suspension that was retried at a second signer counted twice](bug-life-12-suspension-counts-at-each-signer.md) |
+| life-13 | [A `--replaces` token ignored what became of its machine](bug-life-13-replacing-token-ignores-changes.md) |
+| life-14 | [`meshlock stop` left an ephemeral machine in](bug-life-14-stop-leaves-an-ephemeral-machine-in.md) |
+| life-17 | [A desk kept to a signer that was cut off](bug-life-17-desk-keeps-to-a-cut-off-signer.md) |
+| limits-1 | [Relays that were a little overloaded answered no call](bug-limits-1-overloaded-relays-answer-nobody.md) |
+| limits-2 | [A server that had time for half of its callers answered none](bug-limits-2-overloaded-server-answers-nobody.md) |
+| limits-3 | [A reinstatement of over 1,000 machines let in the stolen earlier holder of a name](bug-limits-3-large-reinstatement-picks-the-earlier-holder.md) |
+| limits-4 | [A signer forgot all but 64 sealed proposals](bug-limits-4-sealed-proposals-forgotten.md) |
+| operator-1 | [A server with a guarded tag could not be let back after a stolen signer's removal](bug-operator-1-cut-off-server-cannot-be-signed-again.md) |
+| operator-3 | [The runbook for a lost quorum moved the fleet to a network with no rules](bug-operator-3-new-network-drops-the-rules.md) |
+| operator-5 | [`tag --csv` ignored a column "new tags"](bug-operator-5-tag-sheet-ignores-new-tags.md) |
+| operator-6 | [`reinstate --dry-run` promised what the command then refused](bug-operator-6-reinstate-plans-what-it-refuses.md) |
+| plug-1 | [A retried revocation revoked the successor of a renamed machine](bug-plug-1-retry-revokes-a-renamed-machines-successor.md) |
+| plug-2 | [A desk reported the effect `none` for a sealed revocation](bug-plug-2-desk-says-nothing-was-done.md) |
+| plug-3 | [A reinstated relay was listed as well, and relayed nothing](bug-plug-3-reinstated-relay-is-listed.md) |
+| plug-4 | [A forward to a name failed while the servers were down](bug-plug-4-forward-needs-a-server-for-a-name.md) |
+| plug-5 | [In userspace, idle connections died when the peer paused for 145 s](bug-plug-5-userspace-drops-a-paused-peer.md) |
+| plug-6 | [One SCTP packet opened all of its sender's SCTP ports](bug-plug-6-star-opens-other-protocols-both-ways.md) |
+| plug-7 | [The first rules reset an allowed connection to a container that was opened under 0.9.1](bug-plug-7-first-rules-reset-a-containers-old-connection.md) |
+| plug-8 | [A permit fetched tokens that broke a test of the rules](bug-plug-8-permit-fetches-a-token-that-breaks-a-test.md) |
+| plug-9 | [The events called a retag's reason that of a revocation](bug-plug-9-note-calls-a-retag-a-revocation.md) |
+| plug-10 | [A machine that lost tags by a stolen signer's removal got no event](bug-plug-10-lost-tags-have-no-event.md) |
+| plug-11 | [A relay with an end was revoked with no approval](bug-plug-11-relay-ends-with-no-approval.md) |
+| plug-13 | [A desk refused a second signer whose certificate came from a CA](bug-plug-13-desk-refuses-a-second-certificate.md) |
+| porch-1 | [One lost datagram failed a forwarded look-up](bug-porch-1-one-lost-query-fails-a-look-up.md) |
+| porch-2 | [A container's own search list gave another host for a mesh name](bug-porch-2-container-search-list-gives-another-host.md) |
+| porch-3 | [After a crash on a guest network, queries for a member left in clear](bug-porch-3-crash-sends-queries-in-clear.md) |
+| porch-4 | [One look-up during a move cost the host that network's resolver for good](bug-porch-4-stray-query-costs-a-network-its-resolver.md) |
+| porch-5 | [nsupdate failed if a record named a member](bug-porch-5-update-that-names-a-member-fails.md) |
+| porch-6 | [A container lost the answers that need TCP if the first resolver refused](bug-porch-6-container-loses-long-answers.md) |
+| porch-7 | [With `options timeout:1`, containers gave up before the second resolver was asked](bug-porch-7-container-outwaits-a-dead-resolver.md) |
+| porch-9 | [A resolver on the host's own bridge refused its containers every mesh name](bug-porch-9-hosts-resolver-refuses-its-containers.md) |
+| porch-11 | [On a guest network, rules that name the uplink lost all outside names](bug-porch-11-guests-firewall-loses-the-networks-names.md) |
+| Q106 | [`backup` exited with 2 when the store was deleted under it](bug-Q106-backup-calls-a-lost-table-a-mistyped-path.md) |
+| quorum-1 | [The upgrade from 0.10.0 suspended a machine that approvers had kept](bug-quorum-1-upgrade-suspends-a-kept-machine.md) |
+| quorum-2 | [One update of a suspected key stopped a leader of 0.10.0](bug-quorum-2-suspect-stops-an-old-leader.md) |
+| quorum-3 | [A reinstatement brought back a thief's tag](bug-quorum-3-reinstatement-brings-back-a-thiefs-tag.md) |
+| quorum-4 | [An earlier reinstatement undid `revoke --owner` and `depot close`](bug-quorum-4-earlier-reinstatement-undoes-a-closure.md) |
+| quorum-6 | [A change after a discard left the discarded revocation in force](bug-quorum-6-change-revives-a-discarded-approval.md) |
+| roam-5 | [A handheld kept the last network's NAT64 prefix for ten minutes](bug-roam-5-handheld-keeps-the-last-nat64-prefix.md) |
+| roam-7 | [On a carrier in the mesh's range, a handheld kept its peers through changes of network](bug-roam-7-carrier-address-skips-the-survey.md) |
+| roam-8 | [In userspace, a connection crawled after one second of loss](bug-roam-8-userspace-transfer-crawls-after-a-blip.md) |
+| roam-9 | [A suspended relay went on carrying calls](bug-roam-9-suspended-relay-goes-on-relaying.md) |
+| roam-11 | [An unused forward refused its own machine after a reinstatement](bug-roam-11-forward-refuses-a-reinstated-machine.md) |
+| stale-1 | [Slow relays kept a handheld behind for minutes, and it never called itself stale](bug-stale-1-slow-relays-keep-a-handheld-behind.md) |
+| stale-2 | [An outage of the replicas got a running `--direct` machine suspended as idle](bug-stale-2-outage-suspends-a-direct-machine.md) |
+| stale-3 | [A machine that had jumped went by old rules, and reported the new ones](bug-stale-3-jumped-machine-goes-by-old-rules.md) |
+| stale-4 | [A machine missed a sleep of up to 10 s, and let a revoked peer in](bug-stale-4-short-sleep.md) |
+| stale-5 | [One replica that was cut off kept reinstated machines out for minutes](bug-stale-5-cut-off-replica-keeps-machines-out.md) |
+| stale-6 | [After a mass suspension, handhelds missed their resumption for many minutes](bug-stale-6-handheld-waits-for-its-crowd.md) |
+| stores-1 | [After the upgrade, `reinstate` accepted a machine that was revoked with the clone alarm](bug-stores-1-upgrade-forgets-a-clone-alarm.md) |
+| stores-2 | [An approved revocation that was unsealed at the upgrade was never sealed](bug-stores-2-upgrade-drops-an-approved-revocation.md) |
+| stores-3 | [After a plain upgrade, the log reported a lost branch](bug-stores-3-log-reports-a-branch-that-never-was.md) |
+| upkeep8-1 | [After a recovery, `revoke IDENTITY` succeeded and left the machine in](bug-upkeep8-1-revoke-misses-a-reinstated-machine.md) |
+| upkeep8-2 | [After a recovery, an old head had a good machine suspended](bug-upkeep8-2-old-head-suspends-a-reinstated-machine.md) |
+| upkeep8-3 | [A heal undid changes that were made after the restore](bug-upkeep8-3-heal-undoes-later-changes.md) |
+| upkeep8-4 | [After a recovery, `reinstate` gave back a removed tag, and took a machine that had left](bug-upkeep8-4-reinstate-ignores-lost-blocks.md) |
+| upkeep8-5 | [`audit` said that a member had gone, if lost blocks had reinstated it](bug-upkeep8-5-audit-calls-a-member-gone.md) |
+| upkeep8-6 | [A node that had heard a release on 0.9.1 panicked at each start](bug-upkeep8-6-stored-release-panics.md) |
+| upkeep8-7 | [A recovery hid a thief's resumption from the removal's plan](bug-upkeep8-7-recovery-hides-a-thiefs-resumption.md) |
+| upkeep8-8 | [After a recovery, `--owner` denied an owner whose only token was lost](bug-upkeep8-8-owner-of-lost-blocks.md) |
+| upkeep8-9 | [`audit` found a machine by a name that it had given up](bug-upkeep8-9-audit-finds-a-name-that-was-given-up.md) |
+| upkeep8-10 | [`tag` refused an `unknown` machine](bug-upkeep8-10-unknown-machine-cannot-lose-a-tag.md) |
+| upkeep8-11 | [A machine that was revoked while `unknown` could not be reinstated](bug-upkeep8-11-unknown-machine-cannot-be-reinstated.md) |
+|  | [A userspace sender waited for good before a window that was 8 bytes short](bug-userspace-sender-waits-for-a-window.md) |
+| wild-1 | [No name resolved on an interface that computes no checksums](bug-wild-1-no-name-resolves-without-checksum-offload.md) |
+| wild-2 | [Beside wg-quick, mesh names failed and DNS over TCP hung](bug-wild-2-vpn-drops-diverted-answers.md) |
+| wild-4 | [Where the host's NAT changed port 53, mesh names left the host](bug-wild-4-redirected-port-leaks-mesh-names.md) |
+| wild-5 | [The agent sent the host's other queries from another address](bug-wild-5-forwarded-query-changes-its-source.md) |
+| wild-6 | [A container lost all outside names when the host's first resolver refused](bug-wild-6-container-never-gets-the-second-resolver.md) |
+| wild-7 | [A traffic class made the agent forward queries to itself](bug-wild-7-traffic-class-loops-queries.md) |
+| wild-8 | [A sheet of tokens with a column "Member for" made members with no end](bug-wild-8-token-sheet-ignores-members-ends.md) |
