@@ -73,7 +73,7 @@ Each of these was changed because it failed, and has had no second reader.
 | Test | How |
 |---|---|
 | `depots/thief-passes-if-source-restarted` | Its set-up tells a half-fetched roster by the bytes sent, since `status` now shows the checkpoint. The verdict is unchanged. |
-| `machines/half-caught-up-machine-lets-a-revoked-peer-in` | Its line sometimes broke before the first call was through. It now sets the scene again, up to four times. The verdict is taken once, and 0.10.0 still fails it. |
+| `machines/half-caught-up-machine-lets-a-revoked-peer-in` | Its line often broke before the first call was through. It is now thin, and breaks just after that call. The verdict is unchanged: 0.10.0 failed 3 of 3 runs. Setting the scene again was tried first, and was not reliable. |
 | `restores/restored-signer-looks-stolen` | It expected a revocation on a doubled ticket to end with `lapsed`. It now requires that it stays, with `unsealed`. |
 | The blocklist's model | A heal no longer owes what was sealed before the fork. The old property required upkeep8-3. |
 | `TestUP5AnOrderThatAnOldAgentHolds…` | It waits 2 s before the absent signer returns, as `denial_left_over` does. |
