@@ -132,7 +132,7 @@ func (s *siege) revoked(names ...string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.Contains(s.say("signer1", "show", name), "revoked") })
 }
 
-func TestG4SealingEndsWhatAThiefHasShownEachNode(t *testing.T) {
+func TestG4AReleaseEndsWhatAThiefHasShownEachNode(t *testing.T) {
 	s := newSiege(t, "a", "b", "c", "d", "e", "f")
 	s.kill("a", "b", "c", "d", "e", "f", "replica1", "signer1", "signer2", "signer3")
 	for _, shown := range [][]string{{"replica1", "e", "f", "a"}, {"a", "b", "c", "d"}, {"b", "a", "d", "c"}} {
@@ -144,19 +144,20 @@ func TestG4SealingEndsWhatAThiefHasShownEachNode(t *testing.T) {
 	s.start("replica1", "a", "b", "c", "d")
 	s.awaitDenials(2, "replica1", "a", "b", "c", "d")
 	s.start("signer1", "signer2", "signer3")
-	s.awaitDenials(0, "replica1", "signer1", "a", "b", "c", "d")
+	s.awaitDenials(0, "replica1", "signer1")
+	for _, name := range []string{"a", "b"} {
+		s.await(name+" says that the log cannot take its holds", func() bool { return strings.Contains(s.say(name, "status"), "unsealed: ") })
+	}
+	s.awaitDenials(2, "a", "b")
+	if fleet := s.say("signer1", "fleet"); !regexp.MustCompile(`[234] denial alarm`).MatchString(fleet) {
+		t.Errorf("the machines that keep holds do not say so:\n%s", fleet)
+	}
+	s.approve("30s", "signer", "release", "signer4")
+	s.awaitDenials(0, "a", "b", "c", "d")
 	s.awaitTalk("a", "b")
 	s.awaitTalk("b", "d")
 	if got := s.revoked("a", "b", "c", "d", "e", "f"); !slices.Equal(got, []string{"e", "f"}) {
 		t.Errorf("%v are revoked", got)
-	}
-	for _, name := range []string{"a", "b"} {
-		if status := s.say(name, "status"); !strings.Contains(status, "lapsed: ") {
-			t.Errorf("%s does not say that its holds have ended:\n%s", name, status)
-		}
-	}
-	if fleet := s.say("signer1", "fleet"); !regexp.MustCompile(`[234] denial alarm`).MatchString(fleet) {
-		t.Errorf("the machines whose holds have ended do not say so:\n%s", fleet)
 	}
 }
 

@@ -105,7 +105,9 @@ func TestG4AThiefCannotFillTheLeaderWithDenialsOfMachinesThatARecoveryLost(t *te
 	s.deny("a", "server")
 	s.awaitDenials(1, "a")
 	s.start(others...)
-	s.awaitDenials(0, "a", "replica1")
+	s.awaitDenials(0, "replica1")
+	s.approve("30s", "signer", "release", "signer4") // a keeps its hold, whose ticket the log has spent
+	s.awaitDenials(0, "a")
 	s.awaitTalk("a", "server")
 	if got := s.status(s.replica).Machines; got != 2 {
 		t.Errorf("%d of 4 machines are left after a budget of 2", got)
