@@ -76,4 +76,7 @@ Each of these was changed because it failed, and has had no second reader.
 | `machines/half-caught-up-machine-lets-a-revoked-peer-in` | Its line often broke before the first call was through. It is now thin, and breaks just after that call. The verdict is unchanged: 0.10.0 failed 3 of 3 runs. Setting the scene again was tried first, and was not reliable. |
 | `restores/restored-signer-looks-stolen` | It expected a revocation on a doubled ticket to end with `lapsed`. It now requires that it stays, with `unsealed`. |
 | The blocklist's model | A heal no longer owes what was sealed before the fork. The old property required upkeep8-3. |
+| `TestG4SealingEndsWhat…`, now `TestG4AReleaseEndsWhat…`, and `TestG4AThiefCannotFillTheLeader…` | They expected a thief's holds to end when the log spent their tickets. They now end at the release. That is weaker, as the price of doubts-8. |
+| `stale_signer_revoke` | The repeated name now exits with 3, as doubts-11 requires, and the machine is revoked by its identity. |
+| Two tests of `cli/repeats_test.go` | Their stand-in no longer lists members as revoked. The assertions are the same. |
 | `TestUP5AnOrderThatAnOldAgentHolds…` | It waits 2 s before the absent signer returns, as `denial_left_over` does. |

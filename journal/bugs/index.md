@@ -897,3 +897,4 @@ An entry may cover several finds that have one cause.
 | wild-6 | [A container lost all outside names when the host's first resolver refused](bug-wild-6-container-never-gets-the-second-resolver.md) |
 | wild-7 | [A traffic class made the agent forward queries to itself](bug-wild-7-traffic-class-loops-queries.md) |
 | wild-8 | [A sheet of tokens with a column "Member for" made members with no end](bug-wild-8-token-sheet-ignores-members-ends.md) |
+| | [One signer's summonses kept a machine from calling in, and the others ended it](bug-one-signers-summons-keeps-a-machine-from-calling-in.md) |

@@ -25,7 +25,6 @@ func closeDepot(t *testing.T, depot string, closed uint64, machines control.Mach
 		answer(server, control.TokenListRoute, tokens)
 		answer(server, control.UnsureRoute, nil)
 		answer(server, control.RevokeRoute, control.Receipt{Height: 11})
-		answer(server, control.KeepOutRoute, control.Receipt{Height: 11})
 		control.Handle(server, control.MachinesRoute, func(_ context.Context, q control.Query) (control.Machines, error) {
 			return slices.DeleteFunc(slices.Clone(machines), func(m control.Machine) bool { return m.Depot != q.Depot || q.State == control.StateRevoked }), nil
 		})

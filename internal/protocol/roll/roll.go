@@ -76,8 +76,8 @@ type Machine struct {
 	neighbours neighbours
 	signers    map[trust.SignerID]*caller
 	routes     map[[16]byte]*route
-	// summoned is the uptime at which the machine last answered for itself.
-	summoned time.Duration
+	// summoned has the uptime at which the machine last answered each signer for itself.
+	summoned map[trust.SignerID]time.Duration
 }
 
 // A caller is the latest summons that was taken from one signer.
@@ -93,8 +93,18 @@ type route struct {
 	neighbours int
 }
 
-// Summoned returns the uptime at which a summons last sought the machine, or 0.
-func (r *Machine) Summoned() time.Duration { return r.summoned }
+// Summoned returns the uptime since which the machine has answered a signer of every quorum, or 0. Until then, the others could end it.
+func (r *Machine) Summoned() time.Duration {
+	authority, votes := r.Head().Authority(), 0
+	ids := authority.ActiveIDs()
+	slices.SortFunc(ids, func(a, b trust.SignerID) int { return cmp.Compare(r.summoned[a], r.summoned[b]) })
+	for _, id := range ids {
+		if votes += authority.Weight(id); votes >= authority.Quorum() {
+			return r.summoned[id]
+		}
+	}
+	return 0
+}
 
 // Handle takes a Summons or RollAnswers.
 func (r *Machine) Handle(from node.Link, message wire.Message) {
@@ -126,7 +136,7 @@ func (r *Machine) takes(from node.Link, m *wire.Summons) bool {
 	case !r.Verifier.Verify(signer.SealingKey, m.Statement(head.Network), m.Signature):
 		return false
 	case r.signers == nil:
-		r.signers, r.routes = map[trust.SignerID]*caller{}, map[[16]byte]*route{}
+		r.signers, r.routes, r.summoned = map[trust.SignerID]*caller{}, map[[16]byte]*route{}, map[trust.SignerID]time.Duration{}
 	}
 	if last == nil {
 		last = &caller{allowance: rate.NewLimiter(rate.Every(summonsGap), summonsBurst)}
@@ -150,7 +160,7 @@ func (r *Machine) answer(m *wire.Summons, back *route) {
 	}
 	asked := named(slot)
 	if asked && seeks(m, head, slot) {
-		r.summoned = r.Env.Uptime()
+		r.summoned[m.Signer] = r.Env.Uptime()
 	}
 	heard := r.heard(func(other uint32) bool { return seeks(m, head, other) && (asked || named(other)) })
 	_, isRelay := circuit.Named(head, slot)

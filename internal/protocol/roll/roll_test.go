@@ -25,9 +25,10 @@ func (l *link) Peer() trust.PublicKey { return l.peer }
 func (l *link) Send(wire.Frame)       { l.sent++ }
 func (*link) Backlog() int            { return 0 }
 
-func TestAMachineAnswersOnlyAGenuineSummonsAndOnlyOnce(t *testing.T) {
+// newMachine returns one of a network with four signers, and a maker of summonses that names the signer and the key that signs.
+func newMachine(t *testing.T) (*roll.Machine, *trusttest.Network, *sim.World, func(signer trust.SignerID, key int, height, serial uint64) *wire.Summons) {
 	n, w := trusttest.New(1, 4), sim.NewWorld(1)
-	defer w.Close()
+	t.Cleanup(w.Close)
 	member := n.Enrol(0, "leeds", 1)[0]
 	m := &roll.Machine{
 		Links:    roll.Links{Head: func() *trust.Sight { return &n.State.Sight }, Members: func(func(node.Link, uint32) bool) {}},
@@ -39,11 +40,33 @@ func TestAMachineAnswersOnlyAGenuineSummonsAndOnlyOnce(t *testing.T) {
 		return nil
 	})
 	w.Run(time.Second)
-	summons := func(key int, height, serial uint64) *wire.Summons {
-		s := &wire.Summons{Signer: 1, Height: height, Serial: serial, Nonce: [16]byte{byte(height), byte(serial)}, Depots: []roster.Depot{trust.DepotOf("leeds")}}
+	return m, n, w, func(signer trust.SignerID, key int, height, serial uint64) *wire.Summons {
+		s := &wire.Summons{Signer: signer, Height: height, Serial: serial, Nonce: [16]byte{byte(height), byte(serial), byte(signer)}, Depots: []roster.Depot{trust.DepotOf("leeds")}}
 		s.Signature = n.Signers[key].Sealing.Sign(s.Statement(n.ID))
 		return s
 	}
+}
+
+func TestAMachineIsSummonedOnlyOnceNoQuorumHasMissedIt(t *testing.T) {
+	m, _, w, summons := newMachine(t)
+	for serial := range uint64(3) {
+		m.Handle(&link{}, summons(1, 1, 5, serial))
+		w.Run(time.Second)
+	}
+	if m.Summoned() != 0 {
+		t.Errorf("one signer of four has summoned it at %v", m.Summoned())
+	}
+	second := m.Env.Uptime()
+	m.Handle(&link{}, summons(2, 2, 5, 1))
+	w.Run(time.Second)
+	if m.Handle(&link{}, summons(1, 1, 5, 9)); m.Summoned() != second {
+		t.Errorf("it was summoned at %v, and by a second signer at %v", m.Summoned(), second)
+	}
+}
+
+func TestAMachineAnswersOnlyAGenuineSummonsAndOnlyOnce(t *testing.T) {
+	m, n, w, by := newMachine(t)
+	summons := func(key int, height, serial uint64) *wire.Summons { return by(1, key, height, serial) }
 	for _, step := range []struct {
 		what     string
 		summons  *wire.Summons

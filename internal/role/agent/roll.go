@@ -19,7 +19,7 @@ const callInTurns = 512
 
 // presence shows the signers that the machine runs, so that they do not end it as idle.
 //
-// It answers their roll calls. If none reaches it, as behind a firewall or with `--direct`, it calls in:
+// It answers their roll calls. If too few reach it, as behind a firewall or with `--direct`, it calls in:
 // it makes a contact with a few machines that roll calls may reach, and those then speak for it.
 type presence struct {
 	roll.Machine
