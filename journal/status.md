@@ -9,7 +9,8 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 |---|---|---|---|
 | The testing of 0.10.0 | 142 | 114 | 28 |
 | New testing of parts that the fixes had not reached (plug, ballot, chores) | 38 | 35 | 3 |
-| Testing of the fixes (porch, quorum, drowsy, tiller) | 33 | @F@ | @O@ |
+| Testing of the fixes (porch, quorum, drowsy, tiller) | 33 | 20 | 13 |
+| CI | 1 | 1 | 0 |
 
 "Fixed" means that the find's script passes on real processes. Three finds that were made twice count once. Seven faults of the dashboard (page-1 to page-7) have no script, and are untouched.
 Of the rows that the project's own records had, Q1, Q2, Q3, Q5, Q7, Q8, Q10, Q12 to Q17, Q25, Q28, Q35, Q60 and Q78 are fixed, and Q4, Q9, Q40, Q106 and Q119 in part. The rest were not reached.
@@ -38,13 +39,13 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 - **Losses in an upgrade:** a repeated revocation that a leader of 0.10.0 took (quorum-5), and a Multipath TCP connection from before it (porch-10).
 - **Restored servers can stay split** if they seal a block just as a lost branch returns. That was seen only in the simulation, on 0.10.0 too.
 - **Fixed only in part.** stores-1: an agent of 0.9.1 that was revoked after the switch. doubts-17: a signer of 0.9.1 that was off during the last step. chores-9, stores-3, life-12 and plug-3 have remainders in their entries. life-5 and life-6 pass because their promise was withdrawn: such machines stay in, and are named.
-- **Made by the fixes, and open:** @REG@
+- **Made by the fixes, and open:** a failed request shrinks the other signers' shares of a permit (tiller-10), a desk without a quorum waits 2 s (tiller-8), a wrong clock and a step of the servers' keep a machine stale (drowsy-4), and two faults on visited networks (porch-8 and -11), which are the price of doubts-14.
 - **Not reached, of 0.10.0's finds:** doubts-18 and -22; stores-4 and -5; operator-2 and -7 to -10; roam-6 and -10; filter-1, -2, -4, -9, -10, -15, -16 and -18; life-7, -9, -10, -15 and -16; history-5; the dashboard; and most contradictions of the manual.
-- **Not reached, of the new finds:** ballot-13, chores-3 and -7, porch-12, quorum-7@NEW@.
+- **Not reached, of the new finds:** ballot-13, chores-3 and -7, porch-12, quorum-7, tiller-5 and -9.
 
 ## What the fixes cost
 
-- The shipped code is about @LINES@ lines, from 136,600. It was to end no longer.
+- The shipped code is about 141,200 lines, from 136,400, and the manual 31,100 words, from 27,400. Both were to end no longer.
 - An idle agent writes about 80 MB a day, from 30 to 45. It wakes twice a second.
 - Userspace TCP at 1% loss makes about 115 Mbit/s, from 260.
 - Programs no longer resolve short names, and a plain wait fails while any member is off.
@@ -54,7 +55,7 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 
 ## Checks
 
-- Each group of fixes had a tester that had not written it, for about half an hour. They found @R@ faults that the fixes had made. The repairs of those have had no tester. The overload work was tried only by a tester of machines, and never with callers of 0.10.0.
+- Each group of fixes had a tester that had not written it, for about half an hour. They found 17 faults that the fixes had made. The repairs of those have had no tester. The overload work was tried only by a tester of machines, and never with callers of 0.10.0.
 - Three testers of other parts ran for about 35 minutes each, and not the hour that was planned. About 130 rounds of random faults, most with mixed releases, showed no leak, lasting lock-out or head going back.
 - `upgrades/rolling-from-0.10.0` upgrades a network under traffic, and restores backups of 0.10.0.
 - Nothing has been timed against 0.10.0 on a quiet machine, and nothing has run on separate hosts.

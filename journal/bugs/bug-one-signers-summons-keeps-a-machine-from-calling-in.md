@@ -10,4 +10,4 @@
 
 **Wrong guesses:** That the host's stalls held its calls up, and that it had a page and no roster to draw its mates from. 12 repeats on the same busy host, and 28 on a calmer one, all passed.
 
-**Test:** `TestAMachineIsSummonedOnlyOnceNoQuorumHasMissedIt`, and `ends/fresh-direct-machine-is-revoked-while-it-runs`.
+**Test:** `TestAMachineIsSummonedOnlyOnceNoQuorumHasMissedIt`, and `ends/fresh-direct-machine-is-revoked-while-it-runs`. All of its repeats on a starved host now pass.
