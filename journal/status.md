@@ -62,4 +62,5 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 - [Changed tests](changed-tests-0.10.1.md) has each fault test that changed, with a second reader's verdict. Several are weaker.
 - The reports' own scripts of wild-1, -2, -4, -6 and -7 and filter-5, -6 and -7 stop in their set-up, which needs short names or names over TCP. Those in `e2e/outside` replace them.
 - The tests that 0.10.0 saw fail now and then (Q105, Q107, Q108) are untouched. Three tests of `sim/fleet` fail if one more message shifts their seeds, and may hide faults: `TestW3ABusyMachine…`, `TestW2NoWord…` and `TestMachinesThatFallFarBehind…`.
+- With the turns of the real processes switched off, and a load of over 500 on 32 cores, 14 timed tests failed: four each of the lab, the upgrade and the tunnel, `TestG1NoSubmission…` and `TestG6ALying…`. All passed on a calmer host. They were not traced further.
 - An expected failure that stops in its set-up still fails nothing.

@@ -878,6 +878,11 @@ An entry may cover several finds that have one cause.
 | stores-1 | [After the upgrade, `reinstate` accepted a machine that was revoked with the clone alarm](bug-stores-1-upgrade-forgets-a-clone-alarm.md) |
 | stores-2 | [An approved revocation that was unsealed at the upgrade was never sealed](bug-stores-2-upgrade-drops-an-approved-revocation.md) |
 | stores-3 | [After a plain upgrade, the log reported a lost branch](bug-stores-3-log-reports-a-branch-that-never-was.md) |
+| tiller-1 | [An idle pod left although its token could not admit it](bug-tiller-1-idle-pod-leaves-with-a-spent-token.md) |
+| tiller-2 | [Repeated tags starved another signer](bug-tiller-2-repeated-tags-starve-another-signer.md) |
+| tiller-3 | [A pod that a person revoked after its end joined again](bug-tiller-3-pod-that-a-person-revoked-too-joins-again.md) |
+| tiller-4 | [A suspended pod joined again after its term](bug-tiller-4-suspended-pod-joins-again-after-its-term.md) |
+| tiller-6 | [A pod with a late network stayed out after its term](bug-tiller-6-pod-with-a-late-network-stays-out.md) |
 | upkeep8-1 | [After a recovery, `revoke IDENTITY` succeeded and left the machine in](bug-upkeep8-1-revoke-misses-a-reinstated-machine.md) |
 | upkeep8-2 | [After a recovery, an old head had a good machine suspended](bug-upkeep8-2-old-head-suspends-a-reinstated-machine.md) |
 | upkeep8-3 | [A heal undid changes that were made after the restore](bug-upkeep8-3-heal-undoes-later-changes.md) |
