@@ -77,6 +77,7 @@ Each of these was changed because it failed, and has had no second reader.
 | `restores/restored-signer-looks-stolen` | It expected a revocation on a doubled ticket to end with `lapsed`. It now requires that it stays, with `unsealed`. |
 | The blocklist's model | A heal no longer owes what was sealed before the fork. The old property required upkeep8-3. |
 | `TestG4SealingEndsWhat…`, now `TestG4AReleaseEndsWhat…`, and `TestG4AThiefCannotFillTheLeader…` | They expected a thief's holds to end when the log spent their tickets. They now end at the release. That is weaker, as the price of doubts-8. |
+| `connections/lost-prod-leaves-connection-hanging` | The whole script may take 500 s, not 175. On a slow host, opening its connections took 22 to 38 s a round, on 0.10.0 and 0.10.1 alike, and the resets 0.4 s. Its limit of 30 s for those stays. |
 | `stale_signer_revoke` | The repeated name now exits with 3, as doubts-11 requires, and the machine is revoked by its identity. |
 | Two tests of `cli/repeats_test.go` | Their stand-in no longer lists members as revoked. The assertions are the same. |
 | `TestUP5AnOrderThatAnOldAgentHolds…` | It waits 2 s before the absent signer returns, as `denial_left_over` does. |
