@@ -7,7 +7,7 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 
 | Source | Finds | Fixed | Open |
 |---|---|---|---|
-| The testing of 0.10.0 | 142 | 114 | 28 |
+| The testing of 0.10.0 | 142 | 113 | 29 |
 | New testing of parts that the fixes had not reached (plug, ballot, chores) | 38 | 35 | 3 |
 | Testing of the fixes (porch, quorum, drowsy, tiller) | 33 | 20 | 13 |
 | CI | 1 | 1 | 0 |
@@ -34,6 +34,7 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 
 - **A machine that pauses with its sources can let a revoked caller in for about a second** (drowsy-2). Not tried.
 - **`revoke --wait` leaves suspended machines out,** so it passes while a depot that was suspended during a cut talks to the thief (tiller-7). Not tried: counting them would fail every wait for the suspended machine itself, and for the idle.
+- **Twin sites can still get running machines suspended** (history-2). They are no longer revoked, and the wait fails. But the script failed once on a starved host, so its row is open again.
 - **The collapses at full size** (the shift, the peak on crowded hosts, returning depots) have not been run again. limits-1 and limits-2 pass on quiet cores, and their rows stay open since they need those. Relays that stand still during a threefold overload still answer nobody for about 10 s. A real server on 1% of a core answers most callers after 5 s.
 - **A lower budget takes no ticket away** (doubts-16). [Two runs look the same](overtaken-denials.md#not-fixed-a-lower-budget-doubts-16); no change was tried.
 - **Losses in an upgrade:** a repeated revocation that a leader of 0.10.0 took (quorum-5), and a Multipath TCP connection from before it (porch-10).
@@ -63,4 +64,5 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 - The reports' own scripts of wild-1, -2, -4, -6 and -7 and filter-5, -6 and -7 stop in their set-up, which needs short names or names over TCP. Those in `e2e/outside` replace them.
 - The tests that 0.10.0 saw fail now and then (Q105, Q107, Q108) are untouched. Three tests of `sim/fleet` fail if one more message shifts their seeds, and may hide faults: `TestW3ABusyMachine…`, `TestW2NoWord…` and `TestMachinesThatFallFarBehind…`.
 - With the turns of the real processes switched off, and a load of over 500 on 32 cores, 14 timed tests failed: four each of the lab, the upgrade and the tunnel, `TestG1NoSubmission…` and `TestG6ALying…`. All passed on a calmer host. They were not traced further.
+- The last full CI ran while the host stole up to half of the cores' time, and five scripts failed. One was history-2. `lost-prod-leaves-connection-hanging` and `power-cut-ends-tokens` ran out of time, and are as slow on 0.10.0. `kept-machine-is-interrupted-on-a-relay` had another path in its set-up, and `dead-neighbours-stall-a-relay` one delay of 0.8 s; those two passed their repeats, and their causes are not proved.
 - An expected failure that stops in its set-up still fails nothing.

@@ -9,3 +9,5 @@
 **Fix:** A wait excuses no machine unasked, signers revoke no lasting machine, and a suspension needs a neighbour's answer. See [No guess of place](../no-guess-of-place.md).
 
 **Test:** `TestA6ASiteThatIsCutOffLosesNoMachineWhateverItIsCalled`, and `ends/twin-sites-pass-for-one`.
+
+**Still open.** In one run on a starved host, the three running machines were suspended. By reading, a machine that misses its summonses calls in to its depot through the relays, and a machine of the twin site then speaks for it. Only a neighbour on the same LAN should count, and an answer does not say which those are. That has not been tried.
