@@ -34,7 +34,7 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 
 - **A machine that pauses with its sources can let a revoked caller in for about a second** (drowsy-2). Not tried.
 - **`revoke --wait` leaves suspended machines out,** so it passes while a depot that was suspended during a cut talks to the thief (tiller-7). Not tried: counting them would fail every wait for the suspended machine itself, and for the idle.
-- **Twin sites can still get running machines suspended** (history-2). They are no longer revoked, and the wait fails. But the script failed once on a starved host, so its row is open again.
+- **Twin sites can still get running machines suspended** (history-2). They are no longer revoked, and the wait fails. But its script, which had passed, failed 19 of 32 repeats on a busy host, so its row is open again. [The cause is known](bugs/bug-history-2-twin-sites-pass-for-one.md).
 - **The collapses at full size** (the shift, the peak on crowded hosts, returning depots) have not been run again. limits-1 and limits-2 pass on quiet cores, and their rows stay open since they need those. Relays that stand still during a threefold overload still answer nobody for about 10 s. A real server on 1% of a core answers most callers after 5 s.
 - **A lower budget takes no ticket away** (doubts-16). [Two runs look the same](overtaken-denials.md#not-fixed-a-lower-budget-doubts-16); no change was tried.
 - **Losses in an upgrade:** a repeated revocation that a leader of 0.10.0 took (quorum-5), and a Multipath TCP connection from before it (porch-10).

@@ -10,4 +10,6 @@
 
 **Test:** `TestA6ASiteThatIsCutOffLosesNoMachineWhateverItIsCalled`, and `ends/twin-sites-pass-for-one`.
 
-**Still open.** In one run on a starved host, the three running machines were suspended. By reading, a machine that misses its summonses calls in to its depot through the relays, and a machine of the twin site then speaks for it. Only a neighbour on the same LAN should count, and an answer does not say which those are. That has not been tried.
+**Still open.** The script passed by luck: on a busy host the three running machines were suspended in 19 of 32 repeats. A build with logs showed a machine calling in to its depot through the relays 2 s after `--expire-after` was set, before the first summons. A machine of the twin site then speaks for it. Only a neighbour on the same LAN should count, and an answer does not say which those are. That has not been tried. Delaying the first call would pass the script and leave the hole.
+
+**Wrong guess.** That [the rule of a quorum's summonses](bug-one-signers-summons-keeps-a-machine-from-calling-in.md) had caused it. With that rule 9 of 12 runs failed, before it 7 of 8, and with it only for ephemeral machines 3 of 12.
