@@ -64,5 +64,5 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 - The reports' own scripts of wild-1, -2, -4, -6 and -7 and filter-5, -6 and -7 stop in their set-up, which needs short names or names over TCP. Those in `e2e/outside` replace them.
 - The tests that 0.10.0 saw fail now and then (Q105, Q107, Q108) are untouched. Three tests of `sim/fleet` fail if one more message shifts their seeds, and may hide faults: `TestW3ABusyMachine…`, `TestW2NoWord…` and `TestMachinesThatFallFarBehind…`.
 - With the turns of the real processes switched off, and a load of over 500 on 32 cores, 14 timed tests failed: four each of the lab, the upgrade and the tunnel, `TestG1NoSubmission…` and `TestG6ALying…`. All passed on a calmer host. They were not traced further.
-- The last full CI ran while the host stole up to half of the cores' time, and five scripts failed. One was history-2. `lost-prod-leaves-connection-hanging` and `power-cut-ends-tokens` ran out of time, and are as slow on 0.10.0. `kept-machine-is-interrupted-on-a-relay` had another path in its set-up, and `dead-neighbours-stall-a-relay` one delay of 0.8 s; those two passed their repeats, and their causes are not proved.
+- **No full `.ci/run` has passed on this code.** The last, on 7adaf720, was stopped in its last stage, the whole Go tests. Those last ran together before the fixes of pods and summonses. The host stole up to half of the cores' time, and five scripts failed. One was history-2. `lost-prod-leaves-connection-hanging` and `power-cut-ends-tokens` ran out of time, and are as slow on 0.10.0. `kept-machine-is-interrupted-on-a-relay` had another path in its set-up, and `dead-neighbours-stall-a-relay` one delay of 0.8 s; those two passed their repeats, and their causes are not proved.
 - An expected failure that stops in its set-up still fails nothing.
