@@ -17,7 +17,8 @@ var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 const (
 	maxCachedKeys = 4 * MaxActiveSigners
-	maxBatch      = 4096
+	// Fewer than minBatch are quicker one by one.
+	minBatch, maxBatch = 4, 4096
 )
 
 // A Verifier checks signatures for one node. It remembers precomputed tables
@@ -76,7 +77,9 @@ func (v *Verifier) all(signatures []signed) bool {
 		return true
 	}
 	for batch := range slices.Chunk(signatures, maxBatch) {
-		if len(batch) == 1 && !v.one(&batch[0]) || len(batch) > 1 && !v.batch(batch) {
+		if len(batch) >= minBatch && !v.batch(batch) {
+			return false
+		} else if len(batch) < minBatch && slices.ContainsFunc(batch, func(s signed) bool { return !v.one(&s) }) {
 			return false
 		}
 	}
