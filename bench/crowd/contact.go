@@ -107,8 +107,7 @@ func (a *attempt) declined(reason greeting.Reason) {
 		a.copies, a.wait = 0, resendAfter
 		least, most := resendAfter/2, min(resendAfter+since, longestLead/2)
 		if !*old && !*relayed {
-			most = min(resendAfter+since, longestLead)
-			least = most / 2
+			least, most = longestLead/2, longestLead
 		}
 		a.next = time.Now().Add(least + mrand.N(most-least))
 	}

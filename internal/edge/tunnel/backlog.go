@@ -1,20 +1,21 @@
 package tunnel
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
 
 const (
-	// longBacklog is the length at which AddPeer waits, for up to longestDrag.
-	longBacklog = 32
 	// In a rush, so many peers are in their first handshake.
-	rushAt      = 4
-	longestDrag = 10 * time.Millisecond
+	rushAt = 4
+	// The handshakes that wait may be this much work for the processors. With the rest of their contacts, that is about twice as long.
+	longestBacklog = 100 * time.Millisecond
+	// usualResponse is about what one takes on a core of its own.
+	usualResponse = 500 * time.Microsecond
 )
 
-// A backlog is arithmetic that new peers need, done off the caller's goroutine. While it is long it
-// slows AddPeer, so that the node takes on no more contacts than WireGuard can finish. A Tunnel has two:
+// A backlog is work that is done in order, off the caller's goroutine. Two of a Tunnel's hold the arithmetic that new peers need:
 //
 //   - One answers each peer's first initiation. WireGuard's own queue cannot be seen, takes
 //     64 KiB for each, and under a rush demands cookies and drops some.
@@ -22,19 +23,15 @@ const (
 type backlog struct {
 	maxWorkers int
 
-	mu       sync.Mutex
-	queue    []func()
-	workers  int
-	caughtUp chan struct{} // set while it is behind
+	mu      sync.Mutex
+	queue   []func()
+	workers int
 }
 
 func (q *backlog) add(task func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.queue = append(q.queue, task); len(q.queue) >= longBacklog && q.caughtUp == nil {
-		q.caughtUp = make(chan struct{})
-	}
-	if q.workers < q.maxWorkers {
+	if q.queue = append(q.queue, task); q.workers < q.maxWorkers {
 		q.workers++
 		go q.work()
 	}
@@ -45,10 +42,7 @@ func (q *backlog) work() {
 	defer q.mu.Unlock()
 	for len(q.queue) > 0 {
 		task := q.queue[0]
-		if q.queue[0], q.queue = nil, q.queue[1:]; len(q.queue) < longBacklog && q.caughtUp != nil {
-			close(q.caughtUp)
-			q.caughtUp = nil
-		}
+		q.queue[0], q.queue = nil, q.queue[1:]
 		q.mu.Unlock()
 		task()
 		q.mu.Lock()
@@ -56,15 +50,25 @@ func (q *backlog) work() {
 	q.queue, q.workers = nil, q.workers-1
 }
 
-// drag waits while the backlog is long. It gives up soon, since the cause may be a full socket.
-func (q *backlog) drag() {
+func (q *backlog) len() int {
 	q.mu.Lock()
-	caughtUp := q.caughtUp
-	q.mu.Unlock()
-	if caughtUp != nil {
-		select {
-		case <-caughtUp:
-		case <-time.After(longestDrag):
-		}
-	}
+	defer q.mu.Unlock()
+	return len(q.queue)
+}
+
+// Room returns how many more peers WireGuard could shake hands with soon, at the pace of the latest ones. It is negative if too many wait.
+// AddPeer never waits, so whoever takes callers keeps to this.
+func (t *Tunnel) Room() int {
+	each := max(time.Duration(t.responseTime.Load()), usualResponse) / time.Duration(runtime.GOMAXPROCS(0))
+	return 1 + int(longestBacklog/each) - t.records.len() - t.responses.len()
+}
+
+// respondSoon answers an initiation in the background.
+func (t *Tunnel) respondSoon(e *engine, to *initiation) {
+	t.responses.add(func() {
+		began, mean := time.Now(), t.responseTime.Load()
+		e.respond(to)
+		t.responseTime.Add((int64(min(time.Since(began), time.Second)) - mean) / 32)
+		runtime.Gosched() // packets and denials would otherwise wait for the scheduler's 10 ms
+	})
 }

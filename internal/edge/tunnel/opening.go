@@ -115,7 +115,7 @@ func (t *Tunnel) takeInitiation(from conn.Endpoint, datagram []byte) bool {
 	}
 	r.first.theirs, r.first.response = slices.Clone(datagram), nil
 	if e, first := r.engine, (&initiation{r.first.theirs, from}); last == nil {
-		t.responses.add(func() { e.respond(first) })
+		t.respondSoon(e, first)
 	}
 	return last == nil
 }

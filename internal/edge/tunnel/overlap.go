@@ -161,8 +161,10 @@ func (t *Tunnel) paced(o *overlap, routes []*route, f func(*route)) {
 		}
 		due := time.Now().Add(offerPause)
 		for _, r := range burst {
-			t.responses.drag()
 			f(r)
+		}
+		if t.Room() <= 0 {
+			due = due.Add(longestBacklog)
 		}
 		time.Sleep(time.Until(due))
 	}

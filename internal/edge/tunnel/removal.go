@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"runtime"
 	"slices"
 
 	"github.com/tailscale/wireguard-go/conn"
@@ -82,13 +83,14 @@ func (t *Tunnel) prepare(peer Peer) {
 	t.records.add(func() {
 		e.preparePeer(peer.Key)
 		t.endWait(e, r, true)
+		runtime.Gosched()
 	})
 }
 
 // endWait follows a teardown or a preparation, and answers any initiation that came meanwhile.
 func (t *Tunnel) endWait(e *engine, r *route, prepared bool) {
 	if early := t.settle(r, prepared); early != nil && !t.takeInitiation(early.from, early.datagram) {
-		t.responses.add(func() { e.respond(early) })
+		t.respondSoon(e, early)
 	}
 }
 

@@ -171,6 +171,8 @@ type Tunnel struct {
 	recalls            atomic.Pointer[recalls] // nil once the start is long past
 	anyOpening         atomic.Bool
 	responses, records backlog
+	// responseTime is a running mean of how long a response takes, with any wait for the processor.
+	responseTime atomic.Int64
 	// releases removes the records that an overlap leaves behind.
 	releases backlog
 
@@ -285,10 +287,7 @@ func (t *Tunnel) SetIdentity(private [32]byte, address netip.Addr) error {
 
 // AddPeer lets packets pass to and from a peer, starting with those that are
 // held for it. It replaces any peer that has the same address or key.
-// It may wait a few milliseconds for the handshakes of earlier peers.
 func (t *Tunnel) AddPeer(peer Peer) error {
-	t.responses.drag()
-	t.records.drag()
 	t.control.Lock()
 	defer t.control.Unlock()
 	peer.Endpoint = sockets.Unmap(peer.Endpoint)

@@ -137,18 +137,25 @@ func (m *Meetings) nextCalls(from *waitingCalls, most int) (batch []arrival) {
 	return batch
 }
 
+// A pacer is a Tunnel that knows how many more peers it can soon shake hands with.
+type pacer interface{ Room() int }
+
 // roomForAnswers sees to it that a queue without room is served again.
 func (m *Meetings) roomForAnswers() int {
 	q, now := &m.queue, m.Uptime()
 	if now-q.awaitedSince >= resendAfter {
 		q.awaited, q.awaitedSince = 0, now
 	}
-	if q.awaited >= maxAwaited && !q.waking {
+	room := maxAwaited - q.awaited
+	if tunnel, knows := m.cfg.Tunnel.(pacer); knows {
+		room = min(room, tunnel.Room()-q.awaited)
+	}
+	if room <= 0 && !q.waking {
 		q.waking = true
-		m.After(q.awaitedSince+resendAfter-now, func() {
+		m.After(longestTurn, func() {
 			q.waking = false
 			m.serveWaiting()
 		})
 	}
-	return maxAwaited - q.awaited
+	return room
 }
