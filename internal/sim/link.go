@@ -42,9 +42,11 @@ type link struct {
 	// madeAt is when it was dialled or accepted, and roundTrip half of what the dial took.
 	madeAt, roundTrip time.Duration
 	// flights counts those of its handshake that have crossed an uplink.
-	flights  int
-	closed   bool // sends nothing more
-	silenced bool // the handler hears nothing more
+	flights int
+	// trusted is set once a dialled link has brought a frame. Its denials then go first.
+	dialled, trusted bool
+	closed           bool // sends nothing more
+	silenced         bool // the handler hears nothing more
 }
 
 // A segment is a frame on its way, or a part of one that is not its last. A nil frame ends the stream.
@@ -196,7 +198,11 @@ func (l *link) pump() {
 			l.abort(ErrReset) // the host has restarted, and knows no such link
 		}
 		if l.other.stirred, l.other.arriving = l.world.now, s.part || s.urgent; !s.part {
-			receiver.call(func() { l.other.receive(s.frame) })
+			r := ordinary
+			if l.other.trusted && len(s.frame) > 0 && len(s.frame) <= node.MaxUrgent && wire.Kind(s.frame[0]).Denies() {
+				r = first
+			}
+			receiver.callAs(r, func() { l.other.receive(s.frame) })
 		}
 	}
 }
@@ -221,6 +227,7 @@ func (l *link) unstall() {
 // receive decodes a frame as a real link would, limits included.
 func (l *link) receive(frame wire.Frame) {
 	l.other.unread -= len(frame)
+	l.trusted = l.dialled
 	if frame == nil {
 		l.tellClosed(io.EOF)
 	}

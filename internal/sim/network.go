@@ -130,6 +130,7 @@ func (n *Node) resolve(address string) (to *Node, lost bool) {
 
 func (p *process) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
 	l := newLink(p, h)
+	l.dialled = true
 	if p.alive() {
 		p.world.Dialled(p.node, address)
 	}

@@ -111,7 +111,7 @@ func (n *Node) stop(off bool) {
 	if p == nil {
 		return
 	}
-	n.process, p.held = nil, nil
+	n.process, p.lanes = nil, lanes{}
 	for _, l := range slices.Clone(p.links) {
 		if off {
 			l.vanish()
@@ -156,7 +156,7 @@ func (n *Node) Block(d time.Duration) {
 // Resume ends a pause.
 func (n *Node) Resume() {
 	if p := n.process; p != nil && p.paused {
-		p.paused = false
+		p.paused, p.resumed = false, n.world.now
 		n.world.After(0, p.drain)
 	}
 }

@@ -14,9 +14,6 @@ func (p *process) SendProbes(to []netip.AddrPort, probe []byte) {
 	}
 }
 
-// AfterProbes needs no priority here, where work takes no time.
-func (p *process) AfterProbes(f func()) { p.Post(f) }
-
 // censors shows Intercept the denials that a signer or a parent sends by datagram, as the frames that they stand for.
 // So a test that counts or withholds denials misses none. It reports whether the datagram is to be dropped.
 func (w *World) censors(from, to *Node, datagram []byte) (dropped bool) {

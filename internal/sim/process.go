@@ -26,7 +26,7 @@ type process struct {
 	patient bool
 
 	paused bool
-	held   []func() // the callbacks that fell due during a pause or a block
+	lanes
 	// blockedUntil is when the last callback returns, if that is still to come.
 	blockedUntil time.Duration
 
@@ -69,25 +69,6 @@ func (p *process) AcceptProbes(f func(netip.AddrPort, []byte)) { p.probes = f }
 
 func (p *process) alive() bool { return p.node.process == p }
 
-// call runs a callback now, or after the pause, or never if the process ended.
-func (p *process) call(f func()) {
-	switch {
-	case !p.alive():
-	case p.paused || p.lead() > 0 || len(p.held) > 0:
-		p.held = append(p.held, f)
-	default:
-		p.run(f)
-	}
-}
-
-func (p *process) drain() {
-	for p.alive() && !p.paused && p.lead() == 0 && len(p.held) > 0 {
-		f := p.held[0]
-		p.held = p.held[1:]
-		p.run(f)
-	}
-}
-
 type timer struct{ f func() }
 
 func (t *timer) Stop() { t.f = nil }
@@ -107,8 +88,6 @@ func (p *process) After(d time.Duration, f func()) node.Timer {
 	})
 	return t
 }
-
-func (p *process) Post(f func()) { p.world.After(0, func() { p.call(f) }) }
 
 func (p *process) Fail(err error) {
 	if !p.alive() {

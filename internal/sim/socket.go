@@ -105,9 +105,9 @@ func (w *World) deliver(from *Node, receiver *process, datagram []byte, receive 
 	w.record(to, datagram)
 	w.Meter(from, to, Probe, len(datagram))
 	if from.Uplink == to.Uplink {
-		receiver.call(receive)
+		receiver.callAs(receiver.rankOf(datagram), receive)
 	} else if !w.overflows(from, to) {
-		w.After(w.cross(from, to, len(datagram))-w.now, func() { receiver.call(receive) })
+		w.After(w.cross(from, to, len(datagram))-w.now, func() { receiver.callAs(receiver.rankOf(datagram), receive) })
 	}
 }
 

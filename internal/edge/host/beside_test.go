@@ -77,7 +77,7 @@ func TestWorkApartIsFollowedUpAheadOfQueuedWork(t *testing.T) {
 			n.Post(func() { order <- 'w' })
 		}
 		n.Apart(func() {}, func() { order <- 'a' })
-		edgetest.Eventually(t, "the work apart is done", func() bool { return n.probesIn.Load() == 1 })
+		edgetest.Eventually(t, "the work apart is done", func() bool { return n.waitingProbes() == 1 })
 	})
 	for _, want := range []byte("awww") {
 		if got := edgetest.Next(t, order); got != want {

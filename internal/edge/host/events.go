@@ -7,11 +7,14 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// An event is a call to make, a timer that is due, or a link's messages to deliver. A link's events keep their order.
+// An event is a call to make, a timer that is due, a datagram, or a link's messages to deliver. A link's events keep their order, but for denials.
 type event struct {
+	at    time.Duration // see Arrived
 	call  func()
 	timer *timer
-	last  bool // the one call that is made after the node has ended
+	final bool // the one call that is made after the node has ended
+
+	datagram *datagram
 
 	link     *link
 	messages []wire.Message
@@ -19,31 +22,12 @@ type event struct {
 }
 
 // Post implements node.Env.
-func (h *Host) Post(f func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.enqueueLocked(event{call: f})
-}
+func (h *Host) Post(f func()) { h.post(nil, f) }
 
-func (h *Host) enqueueLocked(e event) {
-	if h.err != nil && !e.last {
-		return
-	}
-	h.queue = append(h.queue, e)
-	if !h.running {
-		h.running = true
-		spawn(h.run)
-	}
-}
+// Arrived implements node.Env.
+func (h *Host) Arrived() time.Duration { return h.arrivedAt }
 
-// runHereLocked queues an event. If the node is idle, the calling goroutine runs the loop for a moment,
-// which saves waking another. It returns with the lock held again.
-func (h *Host) runHereLocked(e event) {
-	if h.borrowLoopLocked() {
-		defer h.runBorrowedLocked()
-	}
-	h.enqueueLocked(e)
-}
+func (h *Host) enqueueLocked(e event) { h.addLocked(nil, e) }
 
 // borrowLoopLocked reports whether the caller now has the loop, and so must call runBorrowedLocked.
 func (h *Host) borrowLoopLocked() bool {
@@ -70,6 +54,7 @@ func (h *Host) doAtOnce(f func()) bool {
 		h.mu.Lock()
 		h.runLocked(0)
 	}()
+	h.arrivedAt = h.Uptime()
 	f()
 	h.writeHeld()
 	return true
@@ -83,20 +68,28 @@ func (h *Host) run() {
 
 // runLocked handles rounds of events until there are none. From some uptime on, it leaves them to another goroutine.
 func (h *Host) runLocked(until time.Duration) {
-	for len(h.queue) > 0 || !h.waiting.empty() {
+	for len(h.queue)+h.first.len()+h.last.len() > 0 || !h.waiting.empty() {
 		now := h.Uptime()
 		if now >= until {
 			spawn(h.run)
 			return
 		}
+		h.rushLocked()
+		now = h.Uptime()
 		round := h.queue
 		h.queue, h.spare = h.spare, nil
 		h.usherLocked()
+		h.busy = true
 		round = h.runRound(round, now+slice)
+		h.busy = false
 		h.intake.release(round)
 		if cap(round) <= keptEvents {
 			clear(round)
 			h.spare = round[:0]
+		}
+		if h.last.len() > 0 {
+			end := h.Uptime()
+			h.serveCallsLocked(end + (end-now)/callsShare)
 		}
 	}
 	h.usherLocked()
@@ -113,8 +106,8 @@ func (h *Host) runRound(round []event, until time.Duration) (finished []event) {
 	for i := range round {
 		e := &round[i]
 		if e.link == nil || !e.link.accepted {
-			h.handle(e, math.MaxInt64)
-		} else if now := h.Uptime(); h.waiting.has(e.link, now) || now > until || !h.handle(e, until) {
+			h.handle(e, math.MaxInt64, h.letPass)
+		} else if now := h.Uptime(); h.waiting.has(e.link, now) || now > until || !h.handle(e, until, h.letPass) {
 			h.waiting.add(*e, now)
 			*e = event{}
 		}
@@ -124,29 +117,42 @@ func (h *Host) runRound(round []event, until time.Duration) (finished []event) {
 }
 
 // handle does an event, or as many of its messages as it can until an uptime, and at least one.
-// It reports whether the event is finished. A datagram that waits goes first, so a denial does not queue behind blocks.
-func (h *Host) handle(e *event, until time.Duration) bool {
-	if step := h.config.Step; step != nil {
-		defer step()()
-	}
+// It calls before ahead of each, and reports whether the event is finished.
+func (h *Host) handle(e *event, until time.Duration, before func()) bool {
 	defer h.writeHeld()
-	h.handleProbe()
-	if e.call != nil && (e.last || !h.ended.Load()) {
-		e.call()
-	}
-	if e.timer != nil && e.timer.call != nil && !h.ended.Load() {
-		e.timer.call()
-	}
-	for len(e.messages) > 0 && e.link.handler != nil && !h.ended.Load() {
-		h.asker = e.link
-		e.link.handler.Received(e.link, e.messages[0])
-		h.asker = nil
-		if e.messages = e.messages[1:]; len(e.messages) > 0 && h.Uptime() > until {
+	for {
+		before()
+		if h.step(e); len(e.messages) == 0 {
+			return true
+		} else if until != math.MaxInt64 && h.Uptime() > until {
 			return false
 		}
 	}
-	e.messages = nil
-	return true
+}
+
+// step makes one callback.
+func (h *Host) step(e *event) {
+	if step := h.config.Step; step != nil {
+		defer step()()
+	}
+	switch h.arrivedAt = e.at; {
+	case h.ended.Load() && !e.final:
+		e.messages = nil
+	case e.call != nil:
+		e.call()
+	case e.datagram != nil:
+		h.onProbe(e.datagram.from, e.datagram.data)
+	case e.timer != nil:
+		if e.timer.call != nil {
+			e.timer.call()
+		}
+	case e.link == nil || e.link.handler == nil:
+		e.messages = nil
+	default:
+		h.asker = e.link
+		e.link.handler.Received(e.link, e.messages[0])
+		h.asker, e.messages = nil, e.messages[1:]
+	}
 }
 
 // usherLocked lets more greetings in once fewer new links wait for the node.

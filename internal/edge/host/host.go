@@ -69,40 +69,43 @@ type Host struct {
 	greeters, dialling chan struct{}
 
 	// These belong to callbacks.
-	acceptor node.Handler
-	onProbe  func(netip.AddrPort, []byte)
-	waiting  waitingRooms
-	lent     map[*byte]bool // the large frames that this round has sent to strangers
-	held     []*link        // whose frames leave when the running callback returns
-	patient  bool           // during Patiently
-	asker    *link          // whose message is being handled
+	acceptor  node.Handler
+	onProbe   func(netip.AddrPort, []byte)
+	waiting   waitingRooms
+	lent      map[*byte]bool // the large frames that this round has sent to strangers
+	held      []*link        // whose frames leave when the running callback returns
+	patient   bool           // during Patiently
+	asker     *link          // whose message is being handled
+	arrivedAt time.Duration
+	busy      bool // with a round of ordinary events
+	// rushed is how long denials had lately kept other events waiting, at the uptime rushedAt.
+	rushed, rushedAt time.Duration
 
-	probesIn, probesOut atomic.Int32 // waiting to be handled or sent
-	aside               aside
-	sent, received      atomic.Uint64
-	owed                atomic.Int64 // to all strangers
-	ended               atomic.Bool
+	probesOut      atomic.Int32 // waiting to be sent
+	passing        atomic.Bool  // first or arrived has events
+	aside          aside
+	sent, received atomic.Uint64
+	owed           atomic.Int64 // to all strangers
+	ended          atomic.Bool
 
 	mu           sync.Mutex
 	err          error
 	queue, spare []event
-	// arrived are the datagrams that wait for the node. Each has an event in the queue, but may be handled sooner.
-	// Calls have a list of their own, so that a rush of them neither delays a denial nor takes its room.
-	arrived, calls []datagram
-	running        bool
-	closed         bool // it has ended, and its sockets are closed
-	// afterProbes belongs to callbacks.
-	afterProbes []afterProbes
-	probes      sockets.PacketConn
-	timers      timers
-	links       linkTable
-	lobby       lobby
-	shedBy      recent
-	intake      intake
-	pace        pace
-	chores      []chore // the first is running
-	urgent      []chore // likewise
-	apart       []chore // likewise
+	// first is the lane of denials, whose datagrams start with firstTag, and last that of calls. Other datagrams wait in arrived.
+	first, arrived, last fifo
+	firstTag             []byte
+	running              bool
+	closed               bool // it has ended, and its sockets are closed
+	probes               sockets.PacketConn
+	timers               timers
+	links                linkTable
+	lobby                lobby
+	shedBy               recent
+	intake               intake
+	pace                 pace
+	chores               []chore // the first is running
+	urgent               []chore // likewise
+	apart                []chore // likewise
 }
 
 var _ node.Env = (*Host)(nil)
@@ -199,7 +202,7 @@ func (h *Host) Fail(err error) {
 	h.err = err
 	h.ended.Store(true)
 	h.timers.clear()
-	h.queue = nil
+	h.queue, h.first, h.arrived, h.last = nil, fifo{}, fifo{}, fifo{}
 	h.intake.room.Broadcast()
 	links, probes := h.links.list(), h.probes
 	h.mu.Unlock()
@@ -222,7 +225,7 @@ func (h *Host) Fail(err error) {
 // finishLocked closes Done after the last callback, once the ports are free and no work is running.
 func (h *Host) finishLocked() {
 	if h.closed && len(h.chores)+len(h.urgent)+len(h.apart) == 0 {
-		h.enqueueLocked(event{call: func() { close(h.done) }, last: true})
+		h.enqueueLocked(event{call: func() { close(h.done) }, final: true})
 	}
 }
 

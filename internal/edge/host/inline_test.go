@@ -86,7 +86,7 @@ func TestADatagramPassesQueuedWorkButAFloodStarvesNone(t *testing.T) {
 			server.Post(func() { order <- 'w' })
 		}
 		client.do(func() { client.SendProbes(slices.Repeat([]netip.AddrPort{server.Address()}, 3), []byte{1}) })
-		edgetest.Eventually(t, "the datagrams wait", func() bool { return server.probesIn.Load() == 3 })
+		edgetest.Eventually(t, "the datagrams wait", func() bool { return server.waitingProbes() == 3 })
 	})
 	for _, want := range []byte("dwdwdw") {
 		if got := edgetest.Next(t, order); got != want {

@@ -27,6 +27,8 @@ type link struct {
 	arriving atomic.Bool
 	// unread is set while the reader runs the loop, and so cannot tell whether bytes arrive.
 	unread atomic.Bool
+	// trusted says that its denials go first. Its first messages, which say what it is for, have been handled, and it is no stranger's.
+	trusted atomic.Bool
 	// owed is the unsent answers of all accepted links from the source.
 	owed *atomic.Int64
 	// owingSince is the uptime since which a stranger has had something to read, or zero.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"net/netip"
@@ -87,12 +88,12 @@ func (h *Host) readProbes() {
 // takeProbes queues one datagram and those that wait behind it, and only then runs the loop. So work that the first posts covers them all.
 func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	const mostAtOnce = 64
-	var room [4]datagram
+	var room [4]*datagram
 	burst := room[:0]
 	for read, more := 1, true; more; read++ {
 		h.received.Add(uint64(size))
 		if size <= node.MaxProbe {
-			burst = append(burst, datagram{from: sockets.Unmap(from), data: slices.Clone(buffer[:size])})
+			burst = append(burst, &datagram{from: sockets.Unmap(from), data: slices.Clone(buffer[:size])})
 		}
 		if read == mostAtOnce {
 			break
@@ -107,12 +108,12 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 	for _, d := range burst {
 		queue := &h.arrived
 		if lane.TypeOf(d.data) == lane.Call {
-			queue = &h.calls
+			queue = &h.last
+		} else if h.firstTag != nil && bytes.HasPrefix(d.data, h.firstTag) {
+			queue = &h.first
 		}
-		if len(*queue) < maxProbes {
-			*queue = append(*queue, d)
-			h.probesIn.Add(1)
-			h.enqueueLocked(event{})
+		if queue.datagrams < maxProbes {
+			h.addLocked(queue, event{datagram: d})
 		}
 	}
 }
@@ -120,49 +121,11 @@ func (h *Host) takeProbes(buffer []byte, size int, from netip.AddrPort) {
 type datagram struct {
 	from netip.AddrPort
 	data []byte
-	// opened, if set, is called in place of the node's handler: see Apart.
-	opened func()
 }
 
-// handleProbe handles the oldest datagram that waits, if any, and Calls last. One for each other event lets a flood starve nothing.
-func (h *Host) handleProbe() {
-	if h.probesIn.Load() == 0 || h.ended.Load() {
-		return
-	}
-	h.mu.Lock()
-	queue := &h.arrived
-	if len(h.arrived) == 0 {
-		queue = &h.calls
-	}
-	next := (*queue)[0]
-	(*queue)[0], *queue = datagram{}, (*queue)[1:]
-	h.probesIn.Add(-1)
-	h.mu.Unlock()
-	if next.opened != nil {
-		next.opened()
-	} else {
-		h.onProbe(next.from, next.data)
-	}
-	for i := range h.afterProbes {
-		h.afterProbes[i].ahead--
-	}
-	for len(h.afterProbes) > 0 && h.afterProbes[0].ahead <= 0 && !h.ended.Load() {
-		call := h.afterProbes[0].call
-		h.afterProbes = slices.Delete(h.afterProbes, 0, 1)
-		call()
-	}
-	h.writeHeld()
-}
-
-// An afterProbes is a call that waits for so many datagrams to be handled.
-type afterProbes struct {
-	ahead int
-	call  func()
-}
-
-// AfterProbes implements node.Env.
-func (h *Host) AfterProbes(f func()) {
+// PreferProbes implements node.Env.
+func (h *Host) PreferProbes(tag []byte) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.afterProbes = append(h.afterProbes, afterProbes{1 + len(h.arrived), f})
+	h.firstTag = tag
 }

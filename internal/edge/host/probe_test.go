@@ -9,45 +9,21 @@ import (
 	"meshlock/internal/protocol/circuit/lane"
 )
 
-func TestAfterProbesWaitsForTheDatagramsButNotForQueuedWork(t *testing.T) {
-	server, client, order := newServer(t, Limits{}), newClient(t), make(chan byte, 8)
-	server.do(func() {
-		first := true
-		server.AcceptProbes(func(netip.AddrPort, []byte) {
-			order <- 'd'
-			if first {
-				first = false
-				server.AfterProbes(func() { order <- 'a' })
-			}
-		})
-		for range 4 {
-			server.Post(func() { order <- 'w' })
-		}
-		client.do(func() { client.SendProbes(slices.Repeat([]netip.AddrPort{server.Address()}, 2), []byte{1}) })
-		edgetest.Eventually(t, "the datagrams wait", func() bool { return server.probesIn.Load() == 2 })
-	})
-	for _, want := range []byte("dwdawww") {
-		if got := edgetest.Next(t, order); got != want {
-			t.Fatalf("%c came in place of %c", got, want)
-		}
-	}
-}
-
 func TestARushOfCallsNeitherDelaysNorCrowdsOutAnotherDatagram(t *testing.T) {
 	server, client, order := newServer(t, Limits{}), newClient(t), make(chan byte, 2*maxProbes)
 	call := append([]byte{byte(lane.Call)}, make([]byte, 99)...)
 	server.do(func() {
 		server.AcceptProbes(func(_ netip.AddrPort, probe []byte) {
 			if order <- probe[0]; probe[0] == 'd' {
-				server.AfterProbes(func() { order <- 'a' })
+				server.PostFirst(func() { order <- 'a' })
 			}
 		})
 		edgetest.Eventually(t, "the Calls fill their room", func() bool {
 			client.do(func() { client.SendProbes(slices.Repeat([]netip.AddrPort{server.Address()}, 64), call) })
-			return server.probesIn.Load() == maxProbes
+			return server.waitingProbes() == maxProbes
 		})
 		client.do(func() { client.SendProbe(server.Address(), []byte{'d'}) })
-		edgetest.Eventually(t, "the other datagram waits too", func() bool { return server.probesIn.Load() > maxProbes })
+		edgetest.Eventually(t, "the other datagram waits too", func() bool { return server.waitingProbes() > maxProbes })
 	})
 	for _, want := range []byte{'d', 'a', call[0]} {
 		if got := edgetest.Next(t, order); got != want {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -21,9 +22,9 @@ type reader struct {
 	// inChunk is the ordinary bytes before the next chunk, and unreported those read since the last whole piece.
 	inChunk, unreported int
 
-	batch     []wire.Message
-	batchCost int
-	unpaced   int // the cost of small frames since the last was charged to the pace
+	// denials and batch have yet to be handed over.
+	denials, batch event
+	unpaced        int // the cost of small frames since the last was charged to the pace
 
 	urgent   int       // the size of an urgent frame that is being read
 	spoke    bool      // a frame has arrived
@@ -54,7 +55,11 @@ func (r *reader) run() {
 }
 
 func (r *reader) take(message wire.Message, size int) {
-	r.batch, r.batchCost = append(r.batch, message), r.batchCost+size+frameOverhead
+	e := &r.batch
+	if message.Kind().Denies() && size <= node.MaxUrgent && r.link.trusted.Load() {
+		e = &r.denials
+	}
+	e.messages, e.cost = append(e.messages, message), e.cost+size+frameOverhead
 }
 
 func (r *reader) stop(cause error) {
@@ -82,14 +87,20 @@ func (r *reader) ReadByte() (byte, error) {
 }
 
 func (r *reader) handOverLocked() {
-	if len(r.batch) == 0 {
+	r.queueLocked(&r.link.host.first, &r.denials)
+	r.queueLocked(nil, &r.batch)
+}
+
+func (r *reader) queueLocked(lane *fifo, e *event) {
+	if e.cost == 0 {
 		return
 	}
 	l, h := r.link, r.link.host
-	l.heard.Store(int64(h.Uptime()))
-	h.intake.charge(l, r.batchCost)
-	h.enqueueLocked(event{link: l, messages: r.batch, cost: r.batchCost})
-	r.batch, r.batchCost = nil, 0
+	e.link, e.at = l, h.Uptime()
+	l.heard.Store(int64(e.at))
+	h.intake.charge(l, e.cost)
+	h.addLocked(lane, *e)
+	*e = event{}
 }
 
 // beforeWaiting runs before each read of the socket. It hands over what has
@@ -104,7 +115,8 @@ func (r *reader) beforeWaiting() {
 	}
 	l.arriving.Store(r.consumed > 0 || r.waits > 0)
 	h.mu.Lock()
-	borrowed := len(r.batch) > 0 && r.batchCost <= recordSize && partial == 0 && h.borrowLoopLocked()
+	cost := r.denials.cost + r.batch.cost
+	borrowed := cost > 0 && cost <= recordSize && partial == 0 && h.borrowLoopLocked()
 	r.handOverLocked()
 	if borrowed {
 		h.intake.setPartial(l, 0, 0)
@@ -185,6 +197,7 @@ func (in *intake) release(handled []event) {
 		if e := &handled[i]; e.cost > 0 {
 			in.charge(e.link, -e.cost)
 			e.link.handled.Signal()
+			e.link.trusted.Store(!e.link.stranger())
 			freed = true
 		}
 	}

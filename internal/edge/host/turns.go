@@ -154,7 +154,7 @@ func (h *Host) serveNewcomers(finished []event) []event {
 
 // takeTurn handles events until an uptime, and at least one message.
 func (h *Host) takeTurn(events []event, until time.Duration, finished []event) (left, done []event) {
-	for more := true; more && len(events) > 0 && h.handle(&events[0], until); more = h.Uptime() < until {
+	for more := true; more && len(events) > 0 && h.handle(&events[0], until, h.letPass); more = h.Uptime() < until {
 		finished = append(finished, events[0])
 		events[0], events = event{}, events[1:]
 	}

@@ -148,7 +148,7 @@ func (b *Board) Hear(m *wire.Broadcast) {
 		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
 		switch len(b.inbox.waiting) {
 		case 1:
-			b.table.Env.AfterProbes(b.TakeHeard)
+			b.table.Env.PostFirst(b.TakeHeard)
 		case maxBatch:
 			b.TakeHeard()
 		}

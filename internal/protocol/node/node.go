@@ -19,8 +19,10 @@ import (
 )
 
 // Env is one node's world. It runs the node's callbacks one at a time, and
-// never from inside a call that the node made. Only Post may be called from
-// outside a callback.
+// never from inside a call that the node made. Only the three Posts may be called
+// from outside a callback.
+//
+// A node that is behind takes denials first, then its other events, and calls last. No kind starves another.
 type Env interface {
 	// Now is the wall clock. It may be wrong and may jump.
 	Now() time.Time
@@ -37,12 +39,18 @@ type Env interface {
 	// Post calls f soon, after the messages that have already been read.
 	// So work posted by the first message of a burst covers the whole burst.
 	Post(f func())
+	// PostFirst is Post for work on denials. It waits only for the denials that have already been read.
+	PostFirst(f func())
+	// PostLast is Post for work on calls. It waits with the datagrams of Calls. Heads and timers run between two such callbacks.
+	PostLast(f func())
+	// Arrived is the uptime at which the running callback began to wait: when its message or datagram was read, or it was posted.
+	Arrived() time.Duration
 	// Beside runs work off the loop, and then done as a callback. A node's work
 	// runs one piece at a time, in order, and may take as long as a disk does. It
 	// must touch neither the Env nor anything that callbacks touch before done.
 	// If the node ends, work that has not started is dropped.
 	Beside(work, done func())
-	// Urgently is Beside in a lane of its own, which never waits for that one.
+	// Urgently is Beside in a lane of its own, which never waits for that one. It is for storing denials, so done goes first.
 	Urgently(work, done func())
 	// Apart is a third lane, for work that must go on while the disk holds up both of those.
 	// It is for opening datagrams: like a datagram, done may run ahead of posted work and of links' messages.
@@ -70,9 +78,8 @@ type Env interface {
 	SendProbes(to []netip.AddrPort, probe []byte)
 	// AcceptProbes hands f each datagram, with the source that it claims. f must not keep the slice.
 	AcceptProbes(f func(from netip.AddrPort, probe []byte))
-	// AfterProbes may be called only by that function. It calls f once the datagrams that have already
-	// been read are handled, but for a contact's Calls. Like those, and unlike a Post, f passes the work that is queued.
-	AfterProbes(f func())
+	// PreferProbes says that the datagrams which start with a tag hold denials.
+	PreferProbes(tag []byte)
 
 	// Fail ends the node as a crash would: its links close and no more of its
 	// callbacks run. Its supervisor starts it again from its disk.

@@ -44,6 +44,8 @@ type shout struct {
 
 func (r *Relay) startBroadcasts() {
 	r.broadcasts = broadcasts{Relay: r, sent: rate.NewLimiter(rate.Every(broadcastGap), broadcastBurst), refused: rate.NewLimiter(rate.Every(answerGap), answerBurst)}
+	tag := wire.BroadcastTag(r.feed.State().Network)
+	r.env.PreferProbes(tag[:])
 	r.feed.Board().SetDepot(r.depot)
 	r.broadcasts.covers = newCovers(&r.broadcasts)
 	r.feed.WatchDenials(r.broadcasts.covers.onNews)

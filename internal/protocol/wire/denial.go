@@ -14,6 +14,11 @@ func init() {
 	define[NoDatagrams](0)
 }
 
+// Denies reports whether messages of a kind bring denials. Those may pass the other messages of their link.
+func (k Kind) Denies() bool {
+	return k == (*Denial).Kind(nil) || k == (*Decree).Kind(nil) || k == (*OldDenial).Kind(nil) || k == (*OldDecree).Kind(nil) || k == kindDoor
+}
+
 // Deny returns the message in which a denial travels.
 func Deny(d trust.Denial) Message {
 	switch d := d.(type) {
