@@ -190,6 +190,8 @@ type Server struct {
 	Machines []*trust.Credential
 	// Refused gives the Refused of a machine's report.
 	Refused func(*trust.Credential) string
+	// Revoking reports whether an unsealed revocation blocks a machine.
+	Revoking func(*trust.Credential) bool
 	// Idle, if set, reports whether a machine is suspended for having stayed away.
 	Idle func(*trust.Credential) bool
 	// Denials is the digest of the open ones.
@@ -229,8 +231,12 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 	fleet.Polled = s.ReachesFleet && !c.sent.Asked.IsZero() && !c.sent.Asked.Before(q.Since)
 	fleet.Since = q.Since
 	depots, wanted := map[string]int{}, (&ledger.Filter{Depot: q.Depot}).Matcher()
+	excepted := map[trust.PublicKey]bool{}
+	for _, identity := range q.Except {
+		excepted[identity] = true
+	}
 	for _, k := range s.Machines {
-		if !wanted(ledger.Machine{Credential: k}) {
+		if !wanted(ledger.Machine{Credential: k}) || excepted[k.Identity] {
 			continue
 		}
 		depot := trust.FoldName(k.Depot)
@@ -238,7 +244,7 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 		if report.Answer == control.Unreached && (!fleet.Polled || k.Admitted > c.sent.Height) {
 			report.Answer = control.Unasked
 		}
-		if leavesOut(&fleet, &report, q, func() bool { return s.Idle != nil && s.Idle(k) }) {
+		if s.leavesOut(&fleet, k, &report, q) {
 			continue
 		}
 		if _, known := depots[depot]; !known {
@@ -266,9 +272,11 @@ func (c *Census) Sum(q control.FleetQuery, s Server) control.Fleet {
 }
 
 // leavesOut reports whether no answer is wanted of a machine, and counts it if it is suspended.
-func leavesOut(fleet *control.Fleet, report *control.MachineReport, q control.FleetQuery, idle func() bool) bool {
-	if report.Refused == control.StateSuspended {
-		if fleet.Suspended++; report.Reported() && q.Limit > 0 && idle() {
+func (s *Server) leavesOut(fleet *control.Fleet, k *trust.Credential, report *control.MachineReport, q control.FleetQuery) bool {
+	if q.Members {
+		return report.Refused == control.StateBlocked && s.Revoking(k)
+	} else if report.Refused == control.StateSuspended {
+		if fleet.Suspended++; report.Reported() && q.Limit > 0 && s.Idle != nil && s.Idle(k) {
 			fleet.Returning = append(fleet.Returning, *report)
 		}
 		return true

@@ -100,3 +100,24 @@ func TestADepotHasItsMachinesThoughItsNameIsLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitCountsEveryMemberThatMayNotHaveHeardThatItIsShutOut(t *testing.T) {
+	n := trusttest.New(1, 1)
+	n.Enrol(0, "york", 5)
+	server := serverOf(n)
+	server.Refused = func(k *trust.Credential) string {
+		return []string{control.StateSuspended, control.StateSuspended, control.StateCutOff, control.StateBlocked, control.StateBlocked}[k.Slot]
+	}
+	server.Revoking = func(k *trust.Credential) bool { return k.Slot == 4 }
+	q := control.FleetQuery{Members: true, Except: []trust.PublicKey{server.Machines[0].Identity}, Denials: true, Limit: 10}
+	var awaited, want []string
+	for _, m := range census.New().Sum(q, server).Listed {
+		awaited = append(awaited, m.Name)
+	}
+	for _, k := range server.Machines[1:4] {
+		want = append(want, k.Name)
+	}
+	if !slices.Equal(awaited, want) {
+		t.Errorf("it waits for %v, and not for %v", awaited, want)
+	}
+}

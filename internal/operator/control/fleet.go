@@ -46,6 +46,10 @@ type FleetQuery struct {
 	// Denials also asks for the open denials of this node, and leaves out the machines that those block.
 	Denials bool   `json:"denials,omitempty"`
 	Depot   string `json:"depot,omitempty"`
+	// Members counts the suspended machines too, since one that has not heard of its suspension goes on talking.
+	// It leaves out only those that are being revoked, and the identities in Except.
+	Members bool              `json:"members,omitempty"`
+	Except  []trust.PublicKey `json:"except,omitempty"`
 	// StaleIsExpected leaves that condition out. Every machine has it while no quorum signs.
 	StaleIsExpected bool `json:"stale_is_expected,omitempty"`
 	// Limit is the most machines to list, and the most urgent stay. Unless All is set, they are those

@@ -53,6 +53,7 @@ func fleetRoutes[T logServer](server *control.Server, s *supervisor[*keeper[T]])
 				own.Sites = bulletins.Sites()
 			}
 			head = view.Ledger.State()
+			own.Revoking = func(k *trust.Credential) bool { return new(view.StateOf(k)).Revoking() }
 			own.Idle = func(k *trust.Credential) bool { return head.Roster.Entry(k.Slot).Standing.Holder == roster.Idleness }
 			crowded, unsealed = k.feed().PollsCrowded(), unsealedRevocations(view, denials, holdings)
 			return view.Ledger.Credentials(), nil

@@ -69,17 +69,22 @@ func isLetIn(m control.Machine) bool { return !m.Gone() && !isBlocked(m) && m.Su
 
 func isBlocked(m control.Machine) bool { return m.State == control.StateBlocked }
 
-// AwaitRefusal waits until the machines refuse some others, which must have gone, or be suspended or blocked. It needs no quorum.
+// AwaitRefusal waits until all other members refuse some machines, which must have gone, or be suspended or blocked. It needs no quorum.
 func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*control.Enforcement, error) {
 	var blocked []string
+	query := control.FleetQuery{Members: len(refused) > 0}
 	for _, m := range refused {
+		if !m.Gone() {
+			query.Except = append(query.Except, m.Identity)
+		}
 		if isLetIn(m) {
 			return nil, control.Errorf(control.Unavailable, "%s is neither revoked nor suspended on this signer, and no denial blocks it", m.Name)
 		} else if isBlocked(m) {
 			blocked = append(blocked, m.Identity.String())
 		}
 	}
-	enforcement, err := s.await(ctx, control.FleetQuery{Denials: len(blocked) > 0})
+	query.Denials = len(blocked) > 0
+	enforcement, err := s.await(ctx, query)
 	if err != nil || len(blocked) == 0 {
 		return enforcement, err
 	}
@@ -117,6 +122,7 @@ func (s Service) await(ctx context.Context, query control.FleetQuery) (*control.
 	}
 	var fleet control.Fleet
 	query.Height, query.Limit = status.Height, math.MaxInt32
+	query.Members = query.Members && status.Suspended+status.Denials > 0 // otherwise it changes nothing, and a signer of 0.10.0 would refuse it
 	query.Since, err = s.firstPoll(ctx, status.Height)
 	if err == nil {
 		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return !query.LockOff && s.expectsNoMore(quiet) })
@@ -144,8 +150,8 @@ func depotsOf(fleet *control.Fleet) map[string]*control.Tally {
 	return depots
 }
 
-// sortOut finds the machines that fail a wait. Those are all that have not confirmed, but for the unreached that are shut out themselves,
-// or whose depot has no more of them than the caller allows.
+// sortOut finds the machines that fail a wait. Those are all that have not confirmed, but for the unreached
+// whose depot has no more of them than the caller allows.
 func (s Service) sortOut(fleet *control.Fleet, needsAll bool) *control.Enforcement {
 	e := &control.Enforcement{Machines: fleet.Machines, Confirmed: fleet.Enforcing(), NotReached: fleet.Unanswered() + fleet.Unasked,
 		Off: []control.MachineReport{}, Unconfirmed: []control.MachineReport{}}
@@ -153,7 +159,7 @@ func (s Service) sortOut(fleet *control.Fleet, needsAll bool) *control.Enforceme
 	for _, m := range fleet.Listed {
 		switch depot := depots[trust.FoldName(m.Depot)]; {
 		case m.Answer == control.Confirmed, m.Answer == control.ShutOut:
-		case !needsAll && isUnreached(&m) && (m.Refused != "" || float64(100*(depot.Unanswered()+depot.Unasked)) <= s.AllowUnreached*float64(depot.Machines)):
+		case !needsAll && isUnreached(&m) && float64(100*(depot.Unanswered()+depot.Unasked)) <= s.AllowUnreached*float64(depot.Machines):
 			e.Off = append(e.Off, m)
 		default:
 			e.Unconfirmed = append(e.Unconfirmed, m)

@@ -59,7 +59,7 @@ func TestAWaitAcceptsOnlyTheStatedShareOfEachDepotAndOnlyIfItIsUnreached(t *test
 			t.Errorf("the wait for %+v ends at the wrong time", m)
 		}
 	}
-	if shutOut := fleetOf(control.MachineReport{Answer: control.Unreached, Refused: control.StateCutOff}); !(Service{}).sortOut(shutOut, false).Complete {
-		t.Error("a machine that is no member fails the wait")
+	if shutOut := fleetOf(control.MachineReport{Answer: control.Unreached, Refused: control.StateCutOff}); (Service{}).sortOut(shutOut, false).Complete {
+		t.Error("the wait passes a machine that may not have heard that it is cut off")
 	}
 }
