@@ -43,9 +43,9 @@ func DialRemote(remote Remote, turn func() (context.Context, context.CancelFunc)
 	for i, url := range remote.URLs {
 		c := remote.client(url)
 		ctx, cancel := turn()
-		_, err := c.Status(ctx)
+		status, err := c.Status(ctx)
 		if cancel(); err == nil {
-			if later := remote.URLs[i+1:]; len(later) > 0 && !c.hasQuorum(turn) {
+			if later := remote.URLs[i+1:]; len(later) > 0 && !status.knowsOfNoQuorum() && !c.hasQuorum(turn) {
 				return cmp.Or(remote.withQuorum(later, turn), c), nil
 			}
 			return c, nil
@@ -78,13 +78,23 @@ func (r *Remote) withQuorum(urls []string, turn func() (context.Context, context
 	return nil
 }
 
+// hasQuorum takes a signer's word that it has none, since only a time-out could show that.
 func (c *Client) hasQuorum(turn func() (context.Context, context.CancelFunc)) bool {
 	ctx, cancel := turn()
 	defer cancel()
 	ctx, stop := context.WithTimeout(ctx, 2*probePatience)
 	defer stop()
-	_, err := ConfirmRoute.Call(ctx, c, probePatience)
+	status, err := c.Status(ctx)
+	if err != nil || status.Unhealthy() != "" {
+		return false
+	}
+	_, err = ConfirmRoute.Call(ctx, c, probePatience)
 	return err == nil
+}
+
+// knowsOfNoQuorum reports whether a signer hears from a leading replica that too few signers vote, so that no other could do more.
+func (s *Status) knowsOfNoQuorum() bool {
+	return s.ReachesFleet() && s.Signer != nil && s.Authority != nil && s.Signer.Votes < s.Authority.Quorum
 }
 
 // IsRemote reports whether the client goes through an API.

@@ -15,17 +15,23 @@ import (
 )
 
 func TestADeskPrefersASignerThatHasAQuorum(t *testing.T) {
+	const well, unaware, aware, hearsTooFew = 0, 1, 2, 3 // all but the first have no quorum
+	statuses := []string{`"ready": true`, `"ready": true`, `"ready": true, "unsealable": "no replica"`,
+		`"ready": true, "unsealable": "too few votes", "authority": {"quorum": 2}, "signer": {"trusted": true, "replicas_connected": 1, "votes": 1}`}
 	for _, test := range []struct {
-		quorums []bool
+		signers []int
 		want    uint64
-	}{{[]bool{true, true}, 0}, {[]bool{false, false, true}, 2}, {[]bool{false, false}, 0}} {
+	}{{[]int{well, well}, 0}, {[]int{unaware, aware, well}, 2}, {[]int{unaware, unaware}, 0}, {[]int{aware, aware}, 0}, {[]int{hearsTooFew, well}, 0}} {
 		file := "Authorization: Bearer " + Bearer(trust.NewKey([32]byte{1})) + "\n"
-		for i, hasQuorum := range test.quorums {
+		for i, kind := range test.signers {
 			signer := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if !hasQuorum && strings.HasSuffix(r.URL.Path, control.ConfirmRoute.Path) {
+				if kind != well && strings.HasSuffix(r.URL.Path, control.ConfirmRoute.Path) {
+					if kind != unaware {
+						t.Errorf("with %v it waits for a signer that has said that it has no quorum", test.signers)
+					}
 					w.WriteHeader(http.StatusServiceUnavailable)
 				}
-				fmt.Fprintf(w, `{"height": %d}`, i)
+				fmt.Fprintf(w, `{"height": %d, %s}`, i, statuses[kind])
 			}))
 			t.Cleanup(signer.Close)
 			file += APILines(signer.URL, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signer.Certificate().Raw})))
@@ -39,7 +45,7 @@ func TestADeskPrefersASignerThatHasAQuorum(t *testing.T) {
 			t.Fatal(err)
 		}
 		if status, err := desk.Status(t.Context()); err != nil || status.Height != test.want {
-			t.Errorf("with quorums %v it uses signer %d: %v", test.quorums, status.Height, err)
+			t.Errorf("with %v it uses signer %d: %v", test.signers, status.Height, err)
 		}
 	}
 }
