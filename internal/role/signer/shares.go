@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// chargePatience bounds the wait for a quorum and for the other signers, after which the request signs nothing.
 	chargePatience = 3 * time.Second
 	chargePoll     = 20 * time.Millisecond
+	// roomKept is how long room stays asked for after a request, so that a retry finds the answers of distant signers.
+	roomKept = 2 * chargePatience
 )
 
 // ErrUncharged refuses a request that is beyond a signer's share of a permit, while it can get no more.
@@ -42,6 +45,8 @@ type sharer struct {
 	book motive.ShareBook
 	// changed are the permits for which it may owe a charge.
 	changed []trust.PublicKey
+	// needed is the uptime until which a request needs the room that the signer has asked for, by permit.
+	needed map[trust.PublicKey]time.Duration
 }
 
 func (h *sharer) today() time.Time {
@@ -99,6 +104,9 @@ func (h *sharer) judge(permit *admit.PermitInfo, request motive.Asked) (step cha
 	case used-charged > shares.Of(own, authority):
 		step = chargeStep{true, h.uncharged(after, 0)}
 	}
+	if total+hidden > limit && step.wait {
+		h.needed[permit.Key] = h.s.env.Uptime() + roomKept
+	}
 	return step, true, failure
 }
 
@@ -123,6 +131,7 @@ func (h *sharer) await(next func() (chargeStep, error), late error, fail func(er
 		open = false
 	}
 	env.After(chargePatience, func() { end(late) })
+	env.After(chargePatience+roomKept, h.makeRoom)
 	var judge func(error)
 	judge = func(err error) {
 		var step chargeStep
@@ -153,17 +162,20 @@ func (h *sharer) submit(charge *trust.Charge, done func(error)) {
 	})
 }
 
-// makeRoom answers the other signers' acceptances and charges.
+// makeRoom answers the other signers' acceptances and charges, and gives back the room that its own requests no longer need.
 func (h *sharer) makeRoom() {
 	h.follow()
 	own, _ := h.s.view.Number()
 	changed := h.changed
 	h.changed = nil
-	for _, key := range changed {
+	slices.SortFunc(changed, func(a, b trust.PublicKey) int { return bytes.Compare(a[:], b[:]) })
+	for _, key := range slices.Compact(changed) {
 		permit, err := h.s.book.Permit(key)
-		if errors.Is(err, ErrBehind) || h.charging(key) {
+		asks := h.shares(key).Wanted(own) > 0
+		owes := h.shares(key).Owes(own, h.s.state().Authority()) || asks && h.s.env.Uptime() >= h.needed[key]
+		if errors.Is(err, ErrBehind) || h.charging(key) || err == nil && asks && !owes {
 			h.changed = append(h.changed, key)
-		} else if err == nil && h.shares(key).Owes(own, h.s.state().Authority()) {
+		} else if err == nil && owes {
 			if known, err := h.s.counter.Charge(h.s.askedAt(key, permit.Signers()), h.today()); err == nil {
 				h.submit(h.uncharged(known, 0), func(error) {})
 			}

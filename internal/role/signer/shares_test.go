@@ -100,3 +100,26 @@ func TestASuspensionAtTwoSignersCountsOnce(t *testing.T) {
 	}
 	c.revokeAt(0, permit, targets[1]).must()
 }
+
+func TestARefusedRequestGivesTheOthersTheirSharesBack(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCluster(t, 4)
+		targets, permit := c.enrol(1, 9), c.permitFor(10)
+		c.accept(1, permit)
+		c.accept(2, permit)
+		c.world.Isolate(c.signers[2].node)
+		tooMany := expect[ledger.Receipt](c)
+		c.signers[0].RevokeFor(targets[1:], Motive{Permit: permit}, tooMany.done)
+		c.want(tooMany.wait(), ErrUncharged)
+		if restarts {
+			c.stopAndStart(0)
+			c.world.Run(time.Minute)
+		}
+		c.world.Run(roomKept + time.Second)
+		c.stopReplicas()
+		c.signers[1].RevokeFor(targets[:3], Motive{Permit: permit}, func(ledger.Receipt, error) {})
+		if !c.signers[1].view.Denials().Blocks(targets[2]) {
+			t.Errorf("the second signer cannot use its share (after a restart of the first: %v)", restarts)
+		}
+	}
+}

@@ -204,7 +204,7 @@ func (s *Signer) startDeciding() (err error) {
 	if s.reasons, err = motive.Open(v, s.outbox, func(digest trust.Hash) (*trust.Reason, time.Duration) { return s.approver.ReasonOf(digest) }); err != nil {
 		return err
 	}
-	s.counter, s.shares = motive.Counter{View: v, Stamps: s.stamps}, sharer{s: s}
+	s.counter, s.shares = motive.Counter{View: v, Stamps: s.stamps}, sharer{s: s, needed: map[trust.PublicKey]time.Duration{}}
 	s.approver = approve.New(v, s.shelf, approve.Config{
 		Key: key, Mail: s.mail, Outbox: s.outbox, Reasons: s.reasons, Doubts: s.doubts, Sealer: s.sealer, Bridge: s.bridge, Health: s.health, Rollout: s.rollout, Ordered: s.followRecovery,
 	})

@@ -12,7 +12,7 @@ const Day = 24 * time.Hour
 
 // Shares follows the log's records of one shared permit, and says how many uncharged machines each signer may act on with no quorum.
 //
-// A share shrinks only by its signer's own sealed trust.Charge, which lists all that the signer has done. The share is then an equal part of
+// A share changes only by its signer's own sealed trust.Charge, which lists all that the signer has done. The share is then an equal part of
 // what the day has left. So a head bounds what every signer can do at that head or a lower one, and an issuer that has
 // sealed nothing since an acceptance keeps the whole limit. Each blank entry of a charge asks the others to leave room for one machine.
 type Shares struct {
@@ -109,10 +109,12 @@ func (s *Shares) Knows(id, acceptor trust.SignerID) bool {
 	return slices.Contains(s.sharers[:s.words[id].known], acceptor)
 }
 
-// Owes reports whether a signer that shares the permit should make room with a charge.
+// Owes reports whether a signer that shares the permit should charge: to make room, or to take back room that is no longer wanted.
+// A charge ends the signer's own request for room, so a signer that has one takes nothing back.
 func (s *Shares) Owes(id trust.SignerID, authority *trust.Authority) bool {
 	last, shares := s.words[id]
-	return shares && (last.known < len(s.sharers) || s.share(s.nextWord(id), authority) < s.share(last, authority))
+	has, due := s.share(last, authority), s.share(s.nextWord(id), authority)
+	return shares && (last.known < len(s.sharers) || due < has || due > has && last.wanted == 0)
 }
 
 // A ShareBook has the Shares of each permit that has an acceptance.
