@@ -25,6 +25,8 @@ var (
 	AccessPreviewRoute = Route[string, []string]{Path: "/v1/proposals/access"}
 	// PlanAmendRoute changes nothing.
 	PlanAmendRoute = Route[Amendment, AmendPlan]{Path: "/v1/amendments/plan"}
+	// BarrierRoute logs that no earlier request may undo the wishes that are fulfilled.
+	BarrierRoute = Route[Amendment, Receipt]{Path: "/v1/amendments/barrier"}
 	// AmendRoute spends a ticket for each machine, and fails with NeedsApprovals if the signer may not do it alone.
 	AmendRoute       = Route[Amendment, Receipt]{Path: "/v1/amendments"}
 	AdmitTaggedRoute = Route[TaggedApplications, Receipt]{Path: "/v1/admit/tagged"}

@@ -21,6 +21,9 @@ func amendRoutes(server *control.Server, s *supervisor[signerRole]) {
 	handleLater(server, s, control.AmendRoute, func(k signerRole, request control.Amendment, done func(control.Receipt, error)) {
 		k.role.Amend(request.Wishes, request.Motive, receipting(k, done))
 	})
+	handleLater(server, s, control.BarrierRoute, func(k signerRole, request control.Amendment, done func(control.Receipt, error)) {
+		k.role.Bar(request.Wishes, request.Motive, receipting(k, done))
+	})
 	handleSlowly(server, s, control.PlanAmendRoute, planAmend)
 	handleSlowly(server, s, control.AccessPreviewRoute, func(k signerRole, text string) (query.Answer[[]string], error) {
 		p, err := findProposal(k, text)
@@ -39,9 +42,6 @@ func planAmend(k signerRole, request control.Amendment) (query.Answer[control.Am
 	plan, refusal := k.role.PlanAmend(request.Wishes)
 	if refusal != nil && !control.Is(classify(refusal), control.NeedsApprovals) {
 		return nil, refusal
-	}
-	if err := k.role.CheckUnchanged(request.Wishes, plan); err != nil {
-		return nil, err
 	}
 	describe := k.view().PlanAmend(plan, request.NewDepots)
 	return func() (control.AmendPlan, error) {

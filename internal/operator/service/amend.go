@@ -70,11 +70,7 @@ func (s Service) Amend(ctx context.Context, order AmendOrder) (result Amended, _
 
 // planAfterBarrier is for an order with machines that look as wished. An earlier request may still be on its way to change them.
 func (s Service) planAfterBarrier(ctx context.Context, request control.Amendment) (control.AmendPlan, error) {
-	barrier := control.Amendment{Motive: request.Motive}
-	for _, wish := range request.Wishes {
-		barrier.Wishes = append(barrier.Wishes, control.Wish{Machine: wish.Machine})
-	}
-	if _, err := callOnceCaughtUp(ctx, s, control.AmendRoute, barrier); err != nil {
+	if _, err := callOnceCaughtUp(ctx, s, control.BarrierRoute, request); err != nil {
 		return control.AmendPlan{}, fmt.Errorf("some machines are as wished, but the log has yet to note this request, so an earlier one could still change them: %w", err)
 	}
 	return call(ctx, s, control.PlanAmendRoute, request)

@@ -32,6 +32,9 @@ type Live struct {
 func Start(loop kv.Loop, db kv.Store, open func(kv.Map) (*Ledger, error)) (*Live, error) {
 	disk := kv.NewWriter(loop, db)
 	l, err := open(disk)
+	if err == nil {
+		err = l.completeKeptOut()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -82,6 +82,7 @@ func (l *Ledger) createIfEmpty(first *trust.State) error {
 	var w writer
 	w.putHead(first, 0)
 	w.put(noticesRow.key(), new(notices.List))
+	w.put(keptOutRow.key(), nothing)
 	return l.db.Write(&w.batch)
 }
 

@@ -40,6 +40,7 @@ const (
 
 	soughtRows    table = 'Q' // by identity: someone meant to revoke that machine, which had left
 	keptOutRows   table = 'J' // by the start of an identity: the height of the latest request to keep that machine out
+	keptOutRow    table = 'j' // those rows are complete, which they are not in a store of 0.10.0
 	suspendedRows table = 'z' // by slot and height: the height of a suspension, or 0 for a resumption
 	standInRows   table = 'Z' // by slot and height: the stand-in of a machine that a statement named there
 	untaggedRows  table = 'T' // by height: the slots from which a stolen signer's removal took tags

@@ -23,8 +23,8 @@ func IsKeepOut(u *trust.Update) bool {
 // putSought notes the height of a request, and marks the machines that had left.
 // One that names the admission of a revoked machine has the motive of a sealed twin, and is indexed as a note of 0.9.1 is.
 func (w *writer) putSought(logged *trust.Logged, stored reader) {
+	w.putKeptOut(logged.Record.(*trust.Sought), logged.Height)
 	for _, machine := range logged.Record.(*trust.Sought).Machines {
-		w.put(keptOutRows.key(machine.Identity[:8]...), number(&logged.Height))
 		if m := w.former(machine.Identity, stored); m != nil && m.End.Kind == trust.KindLeave {
 			w.put(soughtRows.key(m.Identity[:]...), nothing)
 			w.putVacated(m.Credential, trust.KindRevoke)
@@ -33,6 +33,38 @@ func (w *writer) putSought(logged *trust.Logged, stored reader) {
 			note.Machines = []trust.Target{machine}
 			w.putNote(&trust.Logged{Height: logged.Height, Signer: logged.Signer, Record: &note}, stored)
 		}
+	}
+}
+
+// keptOutReach bounds the blocks that completeKeptOut reads, and so the first start after an upgrade. It is ten days of a large fleet's.
+const keptOutReach = 100_000
+
+// completeKeptOut notes this epoch's requests that the store took while it ran 0.10.0, beside signers that had been upgraded.
+func (l *Ledger) completeKeptOut() error {
+	if complete, err := l.get(keptOutRow.key(), nothing); complete || err != nil {
+		return err
+	}
+	var w writer
+	head := l.State()
+	from := max(head.Opened().Header.Height, head.Height()-min(head.Height(), keptOutReach))
+	for height := from + 1; height <= head.Height() && head.Authority().HasTickets(); height++ {
+		block, err := l.Decoded(height)
+		if err != nil {
+			return err
+		}
+		for i := range block.Entries {
+			if sought, is := block.Entries[i].Update.Record.(*trust.Sought); is {
+				w.putKeptOut(sought, height)
+			}
+		}
+	}
+	w.put(keptOutRow.key(), nothing)
+	return l.db.Write(&w.batch)
+}
+
+func (w *writer) putKeptOut(request *trust.Sought, height uint64) {
+	for _, machine := range request.Machines {
+		w.put(keptOutRows.key(machine.Identity[:8]...), number(&height))
 	}
 }
 
@@ -52,6 +84,7 @@ func (l *Ledger) LastSought(identity trust.PublicKey) (height uint64, _ error) {
 }
 
 // KeptOut returns the height of this epoch's latest request to keep out a machine that an approved action lets in, or 0.
+// For an amendment it is that of the latest barrier that contests one of its machines.
 func (l *Ledger) KeptOut(action trust.Action) (latest uint64, _ error) {
 	head, identities := l.State(), [][8]byte(nil)
 	switch action := action.(type) {
@@ -62,6 +95,10 @@ func (l *Ledger) KeptOut(action trust.Action) (latest uint64, _ error) {
 	case *trust.Reinstatement:
 		for _, m := range action.Machines {
 			identities = append(identities, [8]byte(m.Identity[:]))
+		}
+	case *trust.Amendment:
+		for _, m := range action.Machines {
+			identities = append(identities, [8]byte(new(barrierAt(forProposals, m.Machine.Slot)).Identity[:]))
 		}
 	}
 	for _, identity := range identities {

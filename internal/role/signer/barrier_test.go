@@ -5,10 +5,17 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/ledger"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/signer/retry"
 	"meshlock/internal/sim"
 )
+
+func (c *cluster) bar(signer int, wishes ...Wish) *result[ledger.Receipt] {
+	r := expect[ledger.Receipt](c)
+	c.signers[signer].Bar(wishes, Motive{}, r.done)
+	return r
+}
 
 func TestNoEarlierAmendmentFollowsABarrier(t *testing.T) {
 	t.Run("for all machines", func(t *testing.T) { testBarrier(t, false) })
@@ -28,9 +35,9 @@ func testBarrier(t *testing.T, named bool) {
 	c.await("the amendment is signed", func() bool { return unsealed() == 1 })
 	signed := *c.signers[0].outbox.Unsealed(trust.SequenceControl)[0]
 	if named {
-		c.amend(1, Wish{Machine: machine}).must()
+		c.bar(1, Wish{Machine: machine}).must()
 	} else {
-		c.amend(1).must()
+		c.bar(1).must()
 	}
 	c.want(earlier.wait(), retry.ErrBehind)
 	c.world.Intercept = nil
@@ -53,7 +60,7 @@ func TestABarrierEndsNoAmendmentOfAnotherMachine(t *testing.T) {
 	earlier := c.amend(0, Wish{Machine: machines[0], Add: []string{"till"}})
 	c.await("the amendment is signed", func() bool { return len(c.signers[0].outbox.Unsealed(trust.SequenceControl)) == 1 })
 	before := c.signers[1].state().Height()
-	if c.amend(1, Wish{Machine: machines[1]}).must().Head.Height <= before {
+	if c.bar(1, Wish{Machine: machines[1]}).must().Head.Height <= before {
 		t.Fatal("no barrier was logged")
 	}
 	c.world.Intercept = nil
@@ -61,20 +68,36 @@ func TestABarrierEndsNoAmendmentOfAnotherMachine(t *testing.T) {
 	c.wantTags(machines[0], "till")
 }
 
-func TestNoWishIsFulfilledWhileAnApprovedAmendmentWaits(t *testing.T) {
-	c := newFirm(t)
-	machine := c.enrol(2, 1)[0]
-	c.settle()
-	c.stopReplicas()
-	add, remove := []Wish{{Machine: machine, Add: []string{"wms"}}}, []Wish{{Machine: machine, Remove: []string{"wms"}}}
-	check := func(wishes []Wish) error {
-		plan, _ := c.signers[1].PlanAmend(wishes) // it may need approvals
-		return c.signers[1].CheckUnchanged(wishes, plan)
+func TestABarrierEndsOnlyTheProposalsThatWouldUndoAWish(t *testing.T) {
+	for _, test := range []struct {
+		wish  Wish
+		voids bool
+	}{{Wish{Remove: []string{"wms"}}, true}, {Wish{Clear: true}, true}, {Wish{Remove: []string{"till"}}, false}, {Wish{Add: []string{"wms"}}, false}} {
+		for _, complete := range []bool{false, true} {
+			c := newFirm(t)
+			test.wish.Machine = c.enrol(2, 1)[0]
+			c.settle()
+			draft := Draft{Amend: []Wish{{Machine: test.wish.Machine, Add: []string{"wms"}}}}
+			p := c.propose(0, draft).must()
+			c.world.Run(time.Second)
+			c.world.Intercept = func(_, _ *sim.Node, m wire.Message) bool {
+				submit, is := m.(*wire.Submit)
+				return !is || submit.Update.Kind != trust.KindAmendment
+			}
+			if complete {
+				c.approve(p, 1)
+			}
+			c.bar(2, test.wish).must()
+			c.settle()
+			if c.world.Intercept = nil; !complete {
+				_, _ = c.signers[1].Approve(p) // the tags show what came of it
+			}
+			if c.world.Run(time.Minute); test.voids {
+				c.wantTags(test.wish.Machine)
+				c.approve(c.propose(0, draft).must(), 1)
+				c.world.Run(time.Second)
+			}
+			c.wantTags(test.wish.Machine, "wms")
+		}
 	}
-	p := c.propose(0, Draft{Amend: add}).must()
-	c.world.Run(time.Second)
-	c.check(check(remove))
-	c.approve(p, 1)
-	c.want(check(remove), ErrBusy)
-	c.check(check(add))
 }

@@ -44,8 +44,12 @@ func (s *Signer) Resume(machines []trust.Target, why Motive, done func(ledger.Re
 
 // Amend retags, renames or moves machines on the signer's own tickets. If it fails with trust.ErrTooFewApprovals
 // or trust.ErrBudgetSpent it has signed nothing, and a Draft with the same wishes will do.
-// A quorum confirms the head first, since a wish that looks fulfilled at an old head may not be.
 func (s *Signer) Amend(wishes []Wish, why Motive, done func(ledger.Receipt, error)) {
+	s.ifAmendable(why, done, func() { s.revoker.Amend(wishes, why, done) })
+}
+
+// ifAmendable has a quorum confirm the head first, since a wish that looks fulfilled at an old head may not be.
+func (s *Signer) ifAmendable(why Motive, done func(ledger.Receipt, error), proceed func()) {
 	if _, err := s.checkMotive(proposal.Amend, nil, why); err != nil {
 		done(ledger.Receipt{}, err)
 		return
@@ -53,9 +57,9 @@ func (s *Signer) Amend(wishes []Wish, why Motive, done func(ledger.Receipt, erro
 	s.ConfirmHead(amendPatience, func(err error) {
 		if err != nil {
 			done(ledger.Receipt{}, err)
-			return
+		} else {
+			proceed()
 		}
-		s.revoker.Amend(wishes, why, done)
 	})
 }
 

@@ -62,17 +62,11 @@ func Resolve(v *view.View, wishes []Wish) (plan Plan, _ error) {
 }
 
 func (w *Wish) resolve(head *trust.State, k *trust.Credential) (_ trust.Amend, changes bool, _ error) {
-	removed, removeErr := head.Settings().FindTags(w.Remove)
-	added, addErr := head.Settings().FindTags(w.Add)
-	if err := cmp.Or(removeErr, addErr); err != nil {
-		return trust.Amend{}, false, err
-	}
 	had := tagsOf(head, k)
-	if w.Clear {
-		removed = had
-	}
-	tags := had.Without(removed).With(added)
-	if !tags.Valid() {
+	tags, err := w.over(head, had)
+	if err != nil {
+		return trust.Amend{}, false, err
+	} else if !tags.Valid() {
 		return trust.Amend{}, false, fmt.Errorf("%w: %q would have over %d tags", trust.ErrMalformed, k.Name, trust.MaxMachineTags)
 	}
 	var label trust.Label
@@ -83,6 +77,28 @@ func (w *Wish) resolve(head *trust.State, k *trust.Credential) (_ trust.Amend, c
 		label.Depot = w.Depot
 	}
 	return head.NewAmend(k.Target(), tags, label), tags != had || label != trust.Label{}, nil
+}
+
+// Contests reports whether a machine is as wished, and would not be after an amendment that can still take effect.
+func (w *Wish) Contests(v *view.View, m *trust.Amend) bool {
+	head, k := v.Head(), v.Ledger.Directory().Ref(m.Machine)
+	if k == nil || head.Roster.Entry(k.Slot).Binding.Amended != m.After {
+		return false
+	}
+	_, changes, err := w.resolve(head, k)
+	wished, _ := w.over(head, m.Tags)
+	label := m.Over(k.Label())
+	return err == nil && !changes && (wished != m.Tags || trust.Label{Name: cmp.Or(w.Name, label.Name), Depot: cmp.Or(w.Depot, label.Depot)} != label)
+}
+
+// over returns the tags that the wish makes of some.
+func (w *Wish) over(head *trust.State, tags roster.Tags) (roster.Tags, error) {
+	removed, removeErr := head.Settings().FindTags(w.Remove)
+	added, addErr := head.Settings().FindTags(w.Add)
+	if w.Clear {
+		removed = tags
+	}
+	return tags.Without(removed).With(added), cmp.Or(removeErr, addErr)
 }
 
 func tagsOf(head *trust.State, k *trust.Credential) roster.Tags {

@@ -38,14 +38,13 @@ func (a *Approver) problem(h *shelf.Held) error {
 	return a.amendmentProblem(h)
 }
 
-// keptOut refuses a proposal that is older than a request to keep one of its machines out. It also refuses one that claims to follow a request yet to come.
+// keptOut refuses a proposal that is older than a request to leave one of its machines as it is. It also refuses one that claims to follow a request yet to come.
 func (a *Approver) keptOut(h *shelf.Held) error {
 	switch height, err := a.view.KeptOut(&h.Proposal); {
 	case err != nil:
 		return err
 	case h.Nonce < ledger.NonceAfter(height):
-		return fmt.Errorf("%w: the request at height %d to revoke or suspend one of its machines came later, as `meshlock log` shows; if it is still wanted, %v them again",
-			ErrOvertaken, height, h.Parts[0].Act())
+		return fmt.Errorf("%w: the request at height %d for one of its machines came later, as `meshlock log` shows; if it is still wanted, ask for it again", ErrOvertaken, height)
 	case h.Nonce >= ledger.NonceAfter(a.view.Furthest().Height()+1):
 		return retry.ErrBehind
 	}

@@ -3,7 +3,6 @@ package revoke
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -16,20 +15,7 @@ import (
 
 // Amend retags, renames or moves machines on the signer's own tickets. It passes over those that are as wished. It signs nothing
 // if it fails with trust.ErrTooFewApprovals, for a tag that the signer may not grant, or with trust.ErrBudgetSpent.
-// If no wish asks for anything it logs a barrier, after which no signer's earlier amendment of those machines takes effect.
 func (r *Revoker) Amend(wishes []amend.Wish, why motive.Motive, done func(ledger.Receipt, error)) {
-	var asWished []uint32
-	for _, wish := range wishes {
-		if reflect.DeepEqual(wish, amend.Wish{Machine: wish.Machine}) {
-			asWished = append(asWished, wish.Machine.Slot)
-		}
-	}
-	if len(asWished) == len(wishes) && r.view.Head().Settings().OldAgentsEnded {
-		if err := r.cfg.Outbox.Enqueue(trust.NewRecord(ledger.NewBarrier(asWished, why.Permit)), done); err != nil {
-			done(ledger.Receipt{}, err)
-		}
-		return
-	}
 	plan, err := r.PlanAmendment(wishes)
 	if err != nil || len(plan.Amends) == 0 {
 		done(ledger.Receipt{Head: r.view.Head().Head()}, err)
