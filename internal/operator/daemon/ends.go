@@ -54,13 +54,20 @@ func (d *agentDaemon) afterParting(ctx context.Context) (context.Context, contex
 }
 
 // part has an ephemeral machine leave as its agent stops, unless a person has shut it out.
+// It catches up first, since the log would take the departure of a machine that has missed its suspension.
 func (d *agentDaemon) part(ctx context.Context) {
 	if !d.ephemeral.Load() {
 		return
 	}
 	patient, cancel := context.WithTimeout(ctx, partingPatience)
 	defer cancel()
-	shutOut, err := awaitEnrolled(patient, d, func(m *machine, done func(bool, error)) { done(m.agent.ShutOut(), nil) })
+	shutOut, err := awaitEnrolled(patient, d, func(m *machine, done func(bool, error)) {
+		if m.agent.ShutOut() {
+			done(true, nil)
+		} else {
+			m.agent.Confirm(func(error) { done(m.agent.ShutOut(), nil) }) // it gives up only after the patience has ended
+		}
+	})
 	if shutOut {
 		return
 	} else if err == nil {
