@@ -30,6 +30,8 @@ type backupResult struct {
 	Keys    bool       `json:"keys"`
 	// KeysUnchecked means that encrypted keys had no sum and were not opened. Only a restore goes on with those.
 	KeysUnchecked bool `json:"keys_unchecked,omitempty"`
+	// kept is a replica's mark that its store has all that it has acknowledged.
+	kept bool
 	// NoLog means that the node had no store, as a cold signer has none.
 	NoLog bool `json:"no_log,omitempty"`
 	// PermitsLeft means that a restore did not take the backup's permits.
@@ -160,6 +162,8 @@ func checkFit(dir home.Dir, store stillStore, past home.Past, withKeys bool, pas
 			WithHint("pass --passphrase-file once, or run this on a terminal; later backups use the checksum that it leaves")
 	case result.Height < store.height:
 		return result, nil, fmt.Errorf("%s is not fit to back up: its node has stored height %d, and its files end at %d", dir, store.height, result.Height)
+	case !result.NoLog && !result.kept && !store.ready && isReplica(dir) && !kv.Unmarked(dir.Data()):
+		return result, nil, fmt.Errorf("%s is not fit to back up: its store is new, restored or has lost writes, and has yet to catch up with the others; it ends at height %d", dir, result.Height)
 	case result.NoLog && hasHeldLog(dir):
 		return result, nil, fmt.Errorf("%s is not fit to back up: it has been set up to hold a log, and %s has none; is its volume mounted? If it has never run, start it first", dir, dir.Data())
 	case result.NoLog && !withKeys:
@@ -168,9 +172,14 @@ func checkFit(dir home.Dir, store stillStore, past home.Past, withKeys bool, pas
 	return result, files, nil
 }
 
+func isReplica(dir home.Dir) bool {
+	config, _ := dir.Config()
+	return config.Role == home.Replica
+}
+
 // hasHeldLog reports whether a node has run in a directory.
 func hasHeldLog(dir home.Dir) bool {
-	if config, _ := dir.Config(); config.Role == home.Replica {
+	if isReplica(dir) {
 		_, err := dir.Genesis() // which its first run pins, unless it was copied in
 		return err == nil
 	}
@@ -182,6 +191,7 @@ type stillStore struct {
 	home.Dir
 	height  uint64
 	stopped bool
+	ready   bool
 	release func()
 }
 
@@ -235,7 +245,7 @@ func (a *app) snapshot(dir home.Dir) (stillStore, error) {
 	if err != nil {
 		return stillStore{}, err
 	}
-	store := stillStore{Dir: scratch.Dir, release: scratch.Remove}
+	store := stillStore{Dir: scratch.Dir, ready: before.Ready, release: scratch.Remove}
 	if before.StoredHeight != nil {
 		store.height = *before.StoredHeight
 	}
@@ -275,7 +285,8 @@ func verifyNode(dir, store home.Dir, withKeys bool, passphrase string) (result b
 			return err
 		}
 		result.Height = l.State().Height()
-		return l.Verify(verifier)
+		result.kept, err = l.Kept()
+		return cmp.Or(err, l.Verify(verifier))
 	})
 	return result, files, err
 }

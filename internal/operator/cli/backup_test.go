@@ -280,3 +280,17 @@ func TestAStoreThatGoesDuringItsBackupIsAFailureAndNoMistypedPath(t *testing.T) 
 		t.Errorf("it left %v", left)
 	}
 }
+
+func TestAReplicaIsNotBackedUpUntilItHasCaughtUpAfterALoss(t *testing.T) {
+	s := newShelf(t, "")
+	s.dir = home.Dir(filepath.Join(t.TempDir(), "replica"))
+	trusttest.Must(s.dir.NewReplica(trust.NewKey([32]byte{1}), "192.0.2.1:7410", home.Config{}))
+	s.check(s.dir.Pin(s.net.Genesis))
+	for _, kept := range []bool{false, true} {
+		db := trusttest.Must(kv.Open(s.dir.Data()))
+		s.check(errors.Join(trusttest.Must(ledger.Open(db, s.net.Genesis, s.net.Verifier)).SetKept(kept), db.Close()))
+		if _, err := s.app.backup(s.dir, s.file, false, ""); (err == nil) != kept || !kept && !strings.Contains(err.Error(), "yet to catch up") {
+			t.Errorf("with the mark %v the backup gives %v", kept, err)
+		}
+	}
+}
