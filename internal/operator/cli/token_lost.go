@@ -36,7 +36,7 @@ func (a *app) countLostUses(out *tokenFile, fates map[trust.PublicKey]control.To
 		for _, row := range rows {
 			could := int(named[row])
 			for depot, count := range others {
-				if depot == "" || row.admitsTo(depot) {
+				if row.admitsTo(depot) {
 					could += count
 				}
 			}
@@ -60,7 +60,7 @@ func nameHashOf(m *control.Machine) roster.NameHash {
 }
 
 func (r *tokenRow) admitsTo(depot string) bool {
-	return r.Depot == "" || slices.Contains([]string{trust.FoldName(r.Depot), trust.UnknownDepot(trust.DepotOf(r.Depot))}, trust.FoldName(depot))
+	return r.Depot == "" || depot == "" || slices.Contains([]string{trust.FoldName(r.Depot), trust.UnknownDepot(trust.DepotOf(r.Depot))}, trust.FoldName(depot))
 }
 
 // checkSwitched refuses to pass a list of tokens or permits for whole, while each signer knows only its own.

@@ -82,7 +82,7 @@ func (v View) LostAdmissions(after uint64) (Answer[control.LostAdmissions], erro
 		l, err := find()
 		for _, m := range l.all {
 			if admittedInGap(l.gaps, m, earlierOf(earlier, m), after) {
-				lost.Machines = append(lost.Machines, Credential(v.head.Authority(), m.Credential))
+				lost.Machines = append(lost.Machines, v.asAdmitted(m))
 			}
 		}
 		for i := range l.gaps {
@@ -92,6 +92,17 @@ func (v View) LostAdmissions(after uint64) (Answer[control.LostAdmissions], erro
 		}
 		return lost, err
 	}, nil
+}
+
+// asAdmitted gives a machine the name and depot with which it joined. It has no depot if it is unknown, and may have been moved.
+func (v View) asAdmitted(m ledger.Machine) control.Machine {
+	out := Credential(v.head.Authority(), m.Credential)
+	if m.Relabelled > 0 && m.First != (trust.Label{}) {
+		out.Name, out.Depot = m.First.Name, m.First.Depot
+	} else if m.StandsIn() && m.End == nil && v.head.Roster.Entry(m.Slot).Binding.Amended > m.Admitted {
+		out.Depot = ""
+	}
+	return out
 }
 
 func earlierOf(earlier map[uint32]*trust.Credential, m ledger.Machine) *trust.Credential {

@@ -235,3 +235,19 @@ func TestTheLogIsReadWithoutTheDirectory(t *testing.T) {
 		t.Errorf("the log has %+v", log)
 	}
 }
+
+func TestALostAdmissionHasItsFirstDepotOrNone(t *testing.T) {
+	for want, known := range map[string]bool{"leeds": true, "": false} {
+		f := newAmendingFleet(t)
+		m := f.unseen("till")
+		f.Commit(f.Amendment(f.Relabel(m, "", "hull")))
+		if known {
+			f.recoverWith(t, m)
+		} else {
+			f.recoverWith(t)
+		}
+		if lost := trusttest.Must(trusttest.Must(f.view().LostAdmissions(0))()).Machines; len(lost) != 1 || lost[0].Depot != want {
+			t.Errorf("the lost admissions are %+v, and not one in %q", lost, want)
+		}
+	}
+}
