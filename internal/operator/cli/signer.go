@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -157,23 +158,38 @@ func (a *app) signerPassphrase() *cobra.Command {
 			if _, err := dir.ConfigOf(home.Signer); err != nil {
 				return err
 			}
-			keys, err := a.signerKeys(dir, oldFile)
-			if err != nil {
-				return err
-			}
-			passphrase, err := a.newPassphrase(newFile)
-			if err == nil {
-				err = dir.AsOwner(func() error { return dir.EncryptSignerKeys(keys, passphrase) })
-			}
-			if err != nil {
-				return err
-			}
-			return a.print(control.None{}, func() { a.say("The keys in %s have the new passphrase.", dir.KeysPath()) })
+			return a.changePassphrase(dir, oldFile, newFile, systemCredentials)
 		}),
 	}
 	passphraseFlag(cmd, &oldFile)
 	cmd.Flags().StringVar(&newFile, "new-passphrase-file", "", "read the new passphrase from this `file`")
 	return cmd
+}
+
+// changePassphrase also changes the service's copy, if that opens the keys now. The signer could not start again otherwise.
+func (a *app) changePassphrase(dir home.Dir, oldFile, newFile, credentials string) error {
+	keys, err := a.signerKeys(dir, oldFile)
+	if err != nil {
+		return err
+	}
+	passphrase, err := a.newPassphrase(newFile)
+	if err != nil {
+		return err
+	}
+	stored := filepath.Join(credentials, passphraseCredential)
+	_, unopened := a.signerKeys(dir, stored)
+	isStored := dir.Encrypted() && unopened == nil
+	if err := dir.AsOwner(func() error { return dir.EncryptSignerKeys(keys, passphrase) }); err != nil {
+		return err
+	}
+	next := "Give it to the signer's service before its next start."
+	if isStored {
+		if err := home.Replace(stored, []byte(passphrase+"\n")); err != nil {
+			return fmt.Errorf("the keys have the new passphrase, and the signer cannot start again until you write it to %s: %w", stored, err)
+		}
+		next = stored + " has it too. Earlier backups of the keys need the old one."
+	}
+	return a.print(control.None{}, func() { a.say("The keys in %s have the new passphrase. %s", dir.KeysPath(), next) })
 }
 
 func (a *app) signerList() *cobra.Command {
