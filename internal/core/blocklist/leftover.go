@@ -30,7 +30,7 @@ func (l *List) leaveBranch(change *Change, lost *trust.Sight) {
 			slots[entry.Binding.Identity] = slot
 		}
 	}
-	l.replace(change, lost, func(e *entry) bool { return !l.carriesOver(e, lost) }, func(machine trust.Ref) (uint32, bool) {
+	l.replace(change, lost, l.whole.Summary.Extension.Dismissed, func(e *entry) bool { return !l.carriesOver(e, lost) }, func(machine trust.Ref) (uint32, bool) {
 		machine = Identified(machine, lost)
 		if machine.In(l.whole.Entry(machine.Slot)) {
 			return machine.Slot, true
@@ -59,7 +59,8 @@ func (l *List) carriesOver(e *entry, lost *trust.Sight) bool {
 }
 
 // replace makes leftovers of some denials, for the machines that they still blocked at a head. Find says which slot each has now.
-func (l *List) replace(change *Change, at *trust.Sight, wanted func(*entry) bool, find func(trust.Ref) (slot uint32, found bool)) {
+// They outlast the dismissals up to dismissed.
+func (l *List) replace(change *Change, at *trust.Sight, dismissed uint32, wanted func(*entry) bool, find func(trust.Ref) (slot uint32, found bool)) {
 	var leftovers []*trust.Order
 	replaced := l.drop(func(e *entry) bool {
 		if !e.inForce() || e.count() == 0 || !wanted(e) {
@@ -71,8 +72,8 @@ func (l *List) replace(change *Change, at *trust.Sight, wanted func(*entry) bool
 				slots[slot] = true
 			}
 		}
-		if len(slots) > 0 {
-			leftovers = append(leftovers, l.leftoverOf(e, slices.Sorted(maps.Keys(slots))))
+		if len(slots) > 0 && !l.whole.Summary.Dismisses(dismissed) {
+			leftovers = append(leftovers, l.leftoverOf(e, dismissed, slices.Sorted(maps.Keys(slots))))
 		}
 		return true
 	})
@@ -86,9 +87,9 @@ func (l *List) replace(change *Change, at *trust.Sight, wanted func(*entry) bool
 	l.reindex()
 }
 
-func (l *List) leftoverOf(e *entry, slots []uint32) *trust.Order {
+func (l *List) leftoverOf(e *entry, dismissed uint32, slots []uint32) *trust.Order {
 	o := new(trust.Order)
-	o.Epoch, o.Opening, o.Root = l.whole.Summary.Extension.Dismissed, noOpening, e.id
+	o.Epoch, o.Opening, o.Root = dismissed, noOpening, e.id
 	o.Revocation.Suspend, o.Revocation.Seen = suspends(e.rule), l.whole.Height()
 	for _, slot := range slots {
 		entry := l.whole.Entry(slot)

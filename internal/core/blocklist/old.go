@@ -217,5 +217,6 @@ func (l *List) leaveOldOnes(change *Change, newEpoch bool) {
 		}
 		return true
 	}
-	l.replace(change, l.whole, wanted, func(machine trust.Ref) (uint32, bool) { return machine.Slot, true })
+	// Every dismissal follows the end of old agents, and so these denials, although a node that was away may pass both at once.
+	l.replace(change, l.whole, 0, wanted, func(machine trust.Ref) (uint32, bool) { return machine.Slot, true })
 }

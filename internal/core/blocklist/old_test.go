@@ -62,6 +62,14 @@ func TestNoOldDenialEndsAtTheSwitchOrWithTheOldAgents(t *testing.T) {
 	f.want("after a dismissal", 0)
 }
 
+func TestADismissalEndsAnOldDenialOnANodeThatWasAway(t *testing.T) {
+	f := switched(t, 2)
+	f.take(f.oldHold(1, 0), f.oldOrder(1))
+	f.Commit(f.Set(func(s *trust.Settings) { s.OldAgentsEnded = true }))
+	f.dismiss()
+	f.want("after both at once", 0)
+}
+
 func TestAHoldAndItsTwinAreOneDenialInAnyOrder(t *testing.T) {
 	f := switched(t, 2)
 	whole, stripped := f.withTwin(f.Hold(1, 0, f.machines[0]), 0), f.Hold(1, 0, f.machines[0])
