@@ -32,6 +32,10 @@ func (h Holding) Cases(directory *trust.Directory) (cases []blocklist.Case) {
 		}
 		cases[at].Signers = append(cases[at].Signers, held.Signer)
 	}
+	for i := range cases {
+		c := &cases[i]
+		c.Hold, c.Signers = len(c.Signers) == 1, slices.DeleteFunc(c.Signers, func(id trust.SignerID) bool { return id == wire.NoHold })
+	}
 	return cases
 }
 

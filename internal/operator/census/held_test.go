@@ -43,7 +43,7 @@ func TestG3OnlyAHoldersOwnAnswerNamesAMachineAndOnlyThatMachine(t *testing.T) {
 		expectUnnamed(since, 1)
 
 		holdings, _ := b.census.Holdings(since)
-		want := []blocklist.Case{{Machine: denied.Ref(), Signers: []trust.SignerID{7}, Fate: blocklist.Stale}}
+		want := []blocklist.Case{{Machine: denied.Ref(), Signers: []trust.SignerID{7}, Hold: true, Fate: blocklist.Stale}}
 		if len(holdings) != 1 || !reflect.DeepEqual(holdings[0].Cases(b.Directory), want) {
 			b.Errorf("the holdings are %+v", holdings)
 		}
@@ -52,5 +52,18 @@ func TestG3OnlyAHoldersOwnAnswerNamesAMachineAndOnlyThatMachine(t *testing.T) {
 			b.Errorf("an old answer counts for a later poll: %+v", holdings)
 		}
 		expectUnnamed(later, 2)
+	})
+}
+
+func TestAMachineSaysIfNoReleaseEndsOneSignersRevocation(t *testing.T) {
+	onBench(t, 2, func(b *bench) {
+		denied := b.Credential(b.machines[1]).Target()
+		held := wire.Held{Slot: denied.Slot, Since: denied.Since(), Signer: 3, Fate: uint8(blocklist.Stale)}
+		mark := held
+		mark.Signer = wire.NoHold
+		want := []blocklist.Case{{Machine: denied.Ref(), Signers: []trust.SignerID{3}, Fate: blocklist.Stale}}
+		if got := (census.Holding{Held: []wire.Held{mark, held}}).Cases(b.Directory); !reflect.DeepEqual(got, want) {
+			t.Errorf("it holds %+v", got)
+		}
 	})
 }

@@ -59,7 +59,6 @@ func unsealedRevocations(view query.View, own *blocklist.List, holdings []census
 	}
 	for _, holding := range holdings {
 		for _, c := range holding.Cases(view.Ledger.Directory()) {
-			c.Hold = len(c.Signers) == 1 // a machine does not say
 			row := rowOf(c)
 			row.HeldBy = append(row.HeldBy, holding.Holder.Name)
 		}

@@ -38,6 +38,9 @@ func heldIn(cases []blocklist.Case) (all []wire.Held) {
 	listed := map[wire.Held]bool{}
 	for _, c := range cases {
 		held := wire.Held{Slot: c.Machine.Slot, Since: c.Machine.Seen, Identity: c.Machine.Identity, Fate: uint8(c.Fate)}
+		if !c.Hold && len(c.Signers) == 1 {
+			c.Signers = append(slices.Clip(c.Signers), wire.NoHold)
+		}
 		for _, held.Signer = range c.Signers {
 			if !listed[held] {
 				listed[held], all = true, append(all, held)

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"meshlock/internal/core/trust"
 )
@@ -37,6 +38,9 @@ type Held struct {
 	// Of counts all that the machine holds, including those beyond MaxHeld.
 	Of uint16
 }
+
+// NoHold is the Signer of a second Held for a revocation that has one signer, and that no release of that signer ends.
+const NoHold trust.SignerID = math.MaxUint16
 
 // Report puts it in the shape that every agent relays. The holder signs its HeldStatement.
 func (h Held) Report(holder uint32) Report {
