@@ -52,6 +52,7 @@ func RunSigner(ctx context.Context, o Options, keys home.SignerKeys) error {
 			last = r
 			view := func() query.View {
 				v := query.NewView(r.Ledger(), r.Feed().Blocklist())
+				v.Sought = r.Sought()
 				v.Proposer, v.Furthest = r.Proposer, r.Feed().Furthest()
 				v.OldTokens = r.Book().OldTokens()
 				return v

@@ -15,13 +15,13 @@ import (
 func (v View) predecessors(searches []*search) (finish func() error) {
 	named, byHost, renamed := map[roster.NameHash][]*search{}, map[roster.Host][]*search{}, map[trust.PublicKey][]*search{}
 	for _, s := range searches {
-		if s.host != 0 && v.Ledger.MayHaveRevokedHost(s.host) {
+		if s.host != 0 && (len(v.Sought) > 0 || v.Ledger.MayHaveRevokedHost(s.host)) {
 			byHost[s.host] = append(byHost[s.host], s)
 		}
 		if !s.has(byName) {
 			continue
 		}
-		if name := trust.NameHashOf(s.text); v.Ledger.MayHaveRevokedName(name) {
+		if name := trust.NameHashOf(s.text); len(v.Sought) > 0 || v.Ledger.MayHaveRevokedName(name) {
 			named[name] = append(named[name], s)
 		}
 		for _, r := range s.renamed {
@@ -39,7 +39,7 @@ func (v View) predecessors(searches []*search) (finish func() error) {
 	return func() error {
 		revoked, err := find()
 		for _, m := range slices.Backward(revoked) { // the latest to go comes last
-			if m.End.Kind == trust.KindLeave {
+			if m.End.Kind == trust.KindLeave && !slices.Contains(v.Sought, m.Identity) {
 				if meant, err := v.Ledger.Requested(m, v.records); err != nil {
 					return err
 				} else if !meant {

@@ -60,3 +60,17 @@ func TestANameIsInDoubtWhateverItsAddressOnceAddressesAreUsedAgain(t *testing.T)
 		t.Errorf("got %+v at %s", got, got.Machine.MeshIP)
 	}
 }
+
+func TestALeaversNameIsGuardedBeforeTheRequestToRevokeItIsSealed(t *testing.T) {
+	f := newFleet()
+	left := f.admit(t, "laptop")
+	f.commit(t, f.Leave(left))
+	f.admit(t, "laptop")
+	for _, sought := range [][]trust.PublicKey{nil, {left.Application.Identity}} {
+		v := f.view()
+		v.Sought = sought
+		if got := trusttest.Must(trusttest.Must(v.Resolve([]string{"laptop"}))())[0]; (got.Predecessor != nil) != (sought != nil) {
+			t.Errorf("with the requests %v it gives %+v", sought, got)
+		}
+	}
+}

@@ -25,6 +25,8 @@ type View struct {
 	Proposer func(*trust.Update) (id trust.SignerID, known bool)
 	// OldTokens are those that an earlier release of this signer kept on its disk. The log has only some.
 	OldTokens []*migrate.Token
+	// Sought are the machines that had left when this signer was asked to revoke them, while the log has yet to note that.
+	Sought []trust.PublicKey
 	// Furthest is the highest sealed head whose roster is known. Resolve goes by it, though blocks below it are lost.
 	Furthest *trust.State
 	// Shown is the height of a head that is proved sealed, if the ledger lacks it.

@@ -87,6 +87,18 @@ func (s *Signer) KeepOut(act proposal.Act, machines []trust.Target, why Motive, 
 	}
 }
 
+// Sought returns the machines that had left, and that an unsealed request of KeepOut names.
+func (s *Signer) Sought() (identities []trust.PublicKey) {
+	for _, u := range s.outbox.Unsealed(trust.SequenceControl) {
+		if request, is := u.Record.(*trust.Sought); is && !ledger.IsKeepOut(u) {
+			for _, m := range request.Machines {
+				identities = append(identities, m.Identity)
+			}
+		}
+	}
+	return identities
+}
+
 // Draft writes a proposal and does nothing with it.
 func (s *Signer) Draft(d Draft) (*proposal.Proposal, error) { return s.drafter.WriteNow(d) }
 
