@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"sort"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -56,6 +57,19 @@ func (f *File) Locate(err error) error {
 		return f.at(nth("tests", failure.Test), err)
 	}
 	return err
+}
+
+// CheckRoom refuses a file whose Set has more tags than a network's settings can hold.
+func (f *File) CheckRoom(set *Set, settings trust.Settings) error {
+	settings.SetAccess(string(set.Encode()))
+	first := sort.Search(len(set.Tags), func(i int) bool {
+		settings.Tags = set.Tags[:i+1]
+		return !settings.Fits()
+	})
+	if first == len(set.Tags) {
+		return nil
+	}
+	return f.at(part{"tags", set.Tags[first].Name}, errors.New("the network's settings are full here; shorten the tags' names, or let fewer signers give them"))
 }
 
 // CheckDepots refuses a file that names a depot which is not known. It asks about folded names.

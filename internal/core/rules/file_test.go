@@ -259,3 +259,27 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+func TestARuleForEachOfManyDepotsLeavesRoomForManySetsOfTags(t *testing.T) {
+	var each []string
+	for i := range 300 {
+		each = append(each, fmt.Sprintf(`{"from": ["a"], "from_depots": ["d%d"], "to": ["b"], "to_depots": ["d%[1]d", "d0"], "allow": ["tcp:443"]}`, i))
+	}
+	set := trusttest.Must(compile(open, `{"tags": {"a": [], "b": [], "c": []}, "tests": [{"from": "a", "to": "b", "deny": ["tcp:22"]}], "rules": [`+strings.Join(each, ",")+`]}`))
+	if err := set.Check([]roster.Tags{tagged(set, "a", "c"), tagged(set, "b", "c"), tagged(set, "a", "b", "c")}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTagsThatTheSettingsCannotHoldAreRefusedWithALine(t *testing.T) {
+	for count, fits := range map[int]bool{400: true, 600: false} {
+		var tags []string
+		for i := range count {
+			tags = append(tags, fmt.Sprintf(`"%060d": []`, i))
+		}
+		file := trusttest.Must(rules.Parse([]byte(`{"tags": {` + strings.Join(tags, ",\n") + `}}`)))
+		if err := file.CheckRoom(trusttest.Must(file.Compile(open, authority)), trust.Settings{}); (err == nil) != fits || !fits && !strings.HasPrefix(err.Error(), "line 5") {
+			t.Errorf("%d tags: %v", count, err)
+		}
+	}
+}

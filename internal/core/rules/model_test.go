@@ -204,3 +204,48 @@ func BenchmarkPreview(b *testing.B) {
 		}
 	}
 }
+
+func TestThePreviewShowsTheLargestGainsByPairsAndByPorts(t *testing.T) {
+	set := trusttest.Must(compile(open, `{"tags": {"admin": [], "db": [], "live": [], "r0": [], "r1": [], "r2": [], "r3": [], "r4": [], "r5": []},
+		"rules": [{"from": ["admin"], "to": ["db"], "allow": ["*"]}, {"from": ["live"], "to": ["live"], "allow": ["icmp"]}]}`))
+	fleet := []rules.Member{{Name: "laptop", After: rules.Machine{Tags: tagged(set, "admin")}}, {Name: "db", After: rules.Machine{Tags: tagged(set, "db")}}}
+	for i := range 30 {
+		fleet = append(fleet, rules.Member{Name: fmt.Sprint("m", i), After: rules.Machine{Tags: tagged(set, "live", fmt.Sprint("r", i%6))}})
+	}
+	if got := rules.Preview(set, set, fleet); !strings.Contains(got[len(got)-2], "every port") || !strings.HasPrefix(got[len(got)-1], "11 more") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestATestFailsExactlyIfSomePairOfMachinesBreaksIt(t *testing.T) {
+	for seed := range uint64(300) {
+		file := randomFile(rand.New(rand.NewPCG(seed, 0)))
+		set := signed(file)
+		if len(set.Tests) == 0 {
+			continue
+		}
+		var machines []rules.Machine
+		var held []roster.Tags
+		for bits := range 1 << len(set.Tags) {
+			var tags roster.Tags
+			for id := range set.Tags {
+				if bits>>id&1 == 1 {
+					tags = tags.With(roster.NewTags(uint16(id)))
+				}
+			}
+			held = append(held, tags)
+			for _, depot := range append([]string{"here", "there"}, set.Depots()...) {
+				machines = append(machines, rules.Machine{Tags: tags, Depot: depot})
+			}
+		}
+		broken, rulesAlone := false, &rules.Set{Tags: set.Tags, Mode: rules.Enforce, Rules: set.Rules}
+		for _, caller := range machines {
+			for _, callee := range machines {
+				broken = broken || len(set.Denied(caller, callee).Within(rulesAlone.Between(caller, callee))) > 0
+			}
+		}
+		if err := set.Check(held); (err != nil) != broken {
+			t.Errorf("seed %d: a pair breaks a test: %v, and the check gives %v", seed, broken, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,7 +10,7 @@ import (
 	"meshlock/internal/core/roster"
 )
 
-// maxPreviewed is how many losses, and how many gains, approvers are shown.
+// maxPreviewed is how many losses, and how many gains, approvers are shown by each measure of size.
 const maxPreviewed = 25
 
 const namesPerParty = 3
@@ -62,15 +63,19 @@ func (s *Set) listShifts(shifts []Shift, verb string) (lines []string) {
 	if len(shifts) == 0 {
 		return []string{fmt.Sprintf("No machine %ss access.", verb)}
 	}
-	for _, shift := range shifts[:min(len(shifts), maxPreviewed)] {
+	widest := slices.SortedFunc(slices.Values(shifts), func(a, b Shift) int { return cmp.Compare(b.reach(), a.reach()) })
+	for i, shift := range shifts {
+		if i >= maxPreviewed && shift.reach() <= widest[maxPreviewed].reach() {
+			continue
+		}
 		can, ports := "can no longer", shift.Ports.Negated()
 		if shift.Gain {
 			can, ports = "can now", shift.Ports.String()
 		}
 		lines = append(lines, fmt.Sprintf("%s %s call %s%v on %s.", s.partyWords(shift.Callers), can, s.partyWords(shift.Callees), shift.Place, ports))
 	}
-	if more := len(shifts) - maxPreviewed; more > 0 {
-		lines = append(lines, fmt.Sprintf("%d more groups of machines, none of them larger, %s access too.", more, verb))
+	if more := len(shifts) - len(lines); more > 0 {
+		lines = append(lines, fmt.Sprintf("%d more groups of machines %s access too. They are not among the largest, by pairs of machines or by ports.", more, verb))
 	}
 	return lines
 }

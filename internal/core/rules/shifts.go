@@ -24,6 +24,20 @@ type Shift struct {
 	Ports            Ports
 }
 
+func (s Shift) pairs() int { return s.Callers.Count * s.Callees.Count }
+
+// reach is the pairs of machines times the ports, of which all of ICMP is one.
+func (s Shift) reach() float64 {
+	others, count := s.Ports.Without(allOf(ICMP)), 0.0
+	if !slices.Equal(others, s.Ports) {
+		count++
+	}
+	for _, span := range others {
+		count += float64(span.last - span.first + 1)
+	}
+	return float64(s.pairs()) * count
+}
+
 // A Party is some machines that have the same tags.
 type Party struct {
 	Before, After roster.Tags
@@ -93,7 +107,7 @@ func classify(fleet []Member) []*class {
 	return slices.Collect(maps.Values(classes))
 }
 
-// Shifts returns all that a fleet gains and loses by a change: the losses first, and the largest of each first.
+// Shifts returns all that a fleet gains and loses by a change: the losses first, and of each those with the most pairs of machines first.
 // Each party has up to so many names. It reports false if there are too many kinds of machines and rules to compare.
 func Shifts(before, after *Set, fleet []Member, names int) (_ []Shift, counted bool) {
 	classes, table := classify(fleet), shiftTable{shifts: map[shiftKey]*shiftEnds{}}
@@ -261,7 +275,7 @@ func (t *shiftTable) sorted(names int) (shifts []Shift) {
 	}
 	rank := map[bool]int{true: 1}
 	slices.SortFunc(shifts, func(a, b Shift) int {
-		if order := cmp.Or(rank[a.Gain]-rank[b.Gain], b.Callers.Count-a.Callers.Count, b.Callees.Count-a.Callees.Count,
+		if order := cmp.Or(rank[a.Gain]-rank[b.Gain], b.pairs()-a.pairs(), b.Callers.Count-a.Callers.Count,
 			slices.Compare(a.Callers.Names, b.Callers.Names), slices.Compare(a.Callees.Names, b.Callees.Names)); order != 0 {
 			return order
 		}

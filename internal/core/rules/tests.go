@@ -58,13 +58,10 @@ func (s *Set) run(t *Test, kinds []roster.Tags, wanted func(roster.Tags) bool, t
 			if !t.To.takesTags(to) || !wanted(from) && !wanted(to) {
 				continue
 			}
-			ofPair := ofCaller.ofCallees(to)
-			fromDepots, toDepots := ofPair.depotsToTry(t.From, t.To), ofPair.depotsToTry(t.To, t.From)
-			*trials += len(ofCaller.Rules) + len(fromDepots)*len(toDepots)*(len(ofPair.Rules)+4)
-			if *trials > maxTrials {
+			*trials += len(ofCaller.Rules)
+			if words := ofCaller.ofCallees(to).try(t, from, to, trials); *trials > maxTrials {
 				return &Failure{words: `the tests cover too many tags and depots: narrow some, as with "from_depot" or "to_depot"`}
-			}
-			if words := ofPair.try(t, from, to, fromDepots, toDepots); words != "" {
+			} else if words != "" {
 				return &Failure{Caller: from, Callee: to, words: words}
 			}
 		}
@@ -72,20 +69,25 @@ func (s *Set) run(t *Test, kinds []roster.Tags, wanted func(roster.Tags) bool, t
 	return nil
 }
 
-// depotsToTry returns the depot that a test gives for one end, or else every depot that could make a difference.
-func (s *Set) depotsToTry(end, otherEnd Selector) []string {
+// depotsToTry returns the depot that a test gives for one end, or else every depot that could make a difference, besides some.
+func (s *Set) depotsToTry(end Selector, others ...string) []string {
 	if len(end.Depots) > 0 {
 		return end.Depots
 	}
-	return slices.Concat([]string{oneDepot, anotherDepot}, otherEnd.Depots, s.Depots())
+	return slices.Concat([]string{oneDepot, anotherDepot}, others, s.Depots())
 }
 
-// try says how a test fails for two sets of tags, if it does.
-func (s *Set) try(t *Test, from, to roster.Tags, fromDepots, toDepots []string) string {
+// try says how a test fails for two sets of tags, if it does. A caller in one depot tries only the depots of its own rules.
+func (s *Set) try(t *Test, from, to roster.Tags, trials *int) string {
 	caller, callee := Machine{Tags: from}, Machine{Tags: to}
-	for _, caller.Depot = range fromDepots {
+	for _, caller.Depot = range s.depotsToTry(t.From, t.To.Depots...) {
+		own := s.ofCaller(caller)
+		toDepots := own.depotsToTry(t.To, caller.Depot)
+		if *trials += len(s.Rules) + len(toDepots)*(len(own.Rules)+4); *trials > maxTrials {
+			break
+		}
 		for _, callee.Depot = range toDepots {
-			joining := s.Joining(caller, callee)
+			joining := own.Joining(caller, callee)
 			if missing := t.Allow.Without(portsOf(joining)); len(missing) > 0 {
 				return fmt.Sprintf("no rule lets %s call %s on %v", s.place(caller), s.place(callee), missing)
 			}

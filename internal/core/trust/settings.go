@@ -166,11 +166,16 @@ func (t *Tag) Code(c *codec.Coder) {
 	codec.ListOf(c, &t.Granters, MaxActiveSigners, codec.Uint)
 }
 
+// Fits reports whether the settings are within their caps.
+func (s *Settings) Fits() bool {
+	encoded := codec.Encode(s)
+	return len(encoded)+s.hostBytes() <= maxSettings && codec.Decode(encoded, new(Settings)) == nil
+}
+
 // CheckSuccessor refuses settings that are malformed, or that may not follow s.
 func (s *Settings) CheckSuccessor(next *Settings) error {
-	encoded := codec.Encode(next)
 	switch {
-	case len(encoded)+next.hostBytes() > maxSettings || codec.Decode(encoded, new(Settings)) != nil:
+	case !next.Fits():
 		return ErrBadSettings.with("they are over a cap")
 	case s.Binds && !next.Binds, s.OldAgentsEnded && !next.OldAgentsEnded:
 		return ErrBadSettings.with("support for old agents cannot begin again")

@@ -187,9 +187,11 @@ func (v View) CompileRules(q control.RulesFile) (Answer[control.CompiledRules], 
 		if err != nil {
 			return compiled, err
 		}
-		if err := file.CheckDepots(f.depotCheck(current, q.NewDepots)); err != nil {
+		opened := *current // no machine's tags may keep an emergency from opening the network
+		opened.Mode = rules.Report
+		if err := cmp.Or(file.CheckRoom(next, *v.head.Settings()), file.CheckDepots(f.depotCheck(current, q.NewDepots))); err != nil {
 			return compiled, refuseFile(err)
-		} else if err := f.checkTests(next); err != nil {
+		} else if err := f.checkTests(next); err != nil && next.Version() != opened.Version() {
 			return compiled, refuseFile(file.Locate(err))
 		}
 		compiled = control.SummaryOf(next)
