@@ -180,13 +180,20 @@ func (r *run) authorizeChange(u *Update) error {
 		return err
 	}
 	for _, id := range current.NewHandOvers(next) {
-		removed := &next.Signers[id]
-		if !removed.HandOver.Stolen && r.summary.Tallies[id].LastVouch > removed.HandOver.CutOff.Height {
-			return ErrVouchedAfterCutOff
+		if err := r.summary.CheckRetirement(next, id); err != nil {
+			return err
 		}
-		pending = append(pending, next.handedOver(r.network, removed))
+		pending = append(pending, next.handedOver(r.network, &next.Signers[id]))
 	}
 	r.pending = pending
+	return nil
+}
+
+// CheckRetirement refuses a hand-over in the next authority that would cut off a machine, unless its signer is stolen.
+func (s *Summary) CheckRetirement(next *Authority, id SignerID) error {
+	if handOver := next.HandOver(id); !handOver.Stolen && s.Tallies[id].LastVouch > handOver.CutOff.Height {
+		return ErrVouchedAfterCutOff
+	}
 	return nil
 }
 

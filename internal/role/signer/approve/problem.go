@@ -82,8 +82,8 @@ func (a *Approver) handOverProblem(next *trust.Authority, id trust.SignerID) err
 	} else if own != handOver.CutOff && own.Height >= head.Summary.Recovered() {
 		return trust.ErrUnknownCutOff
 	}
-	if !handOver.Stolen && head.Summary.Tallies[id].LastVouch > handOver.CutOff.Height {
-		return fmt.Errorf("%w, so propose its retirement again", trust.ErrVouchedAfterCutOff)
+	if err := head.Summary.CheckRetirement(next, id); err != nil {
+		return fmt.Errorf("%w, so propose its retirement again", err)
 	}
 	return nil
 }
