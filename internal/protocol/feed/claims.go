@@ -71,7 +71,7 @@ type tree struct{ leadsUp, inDepot, hasParent func() bool }
 
 func (st *station) tree() tree {
 	has := func(is func(*peer) bool) func() bool {
-		return sync.OnceValue(func() bool { return slices.ContainsFunc(st.peers, is) })
+		return sync.OnceValue(func() bool { return slices.ContainsFunc(st.settled, is) })
 	}
 	return tree{has(func(up *peer) bool { return up.Marked && st.leadsUp(up) }), has(st.inDepot), sync.OnceValue(st.hasParent)}
 }
@@ -146,11 +146,11 @@ func (pl *puller) leftToTree(p *peer) bool {
 		return true
 	}
 	if p.Height > own+maxReplay {
-		return slices.ContainsFunc(pl.peers, func(source *peer) bool {
+		return slices.ContainsFunc(pl.settled, func(source *peer) bool {
 			return source.Follow != 0 && source.failures == 0 && (source.Height > own+maxReplay || now-source.since < fetch.Patience)
 		})
 	}
 	few := p.quick && p.Height <= own+smallGap
 	until := p.aheadSince + scaled(wave.TreeFirst, 1+p.luck) + pl.plan.Slack
-	return p.Patient && !few && now < until && slices.ContainsFunc(pl.peers, func(source *peer) bool { return source.Follow != 0 && source.Marked })
+	return p.Patient && !few && now < until && slices.ContainsFunc(pl.settled, func(source *peer) bool { return source.Follow != 0 && source.Marked })
 }

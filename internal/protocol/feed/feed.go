@@ -190,6 +190,7 @@ func (f *Feed) Detach(link node.Link) {
 	f.noteVisitor(p, false)
 	f.peers[f.table.Remove(&p.Peer)] = f.peers[len(f.peers)-1]
 	f.peers = slices.Delete(f.peers, len(f.peers)-1, len(f.peers))
+	f.unsettle(p)
 	f.board.Forget(&p.Peer)
 	f.pacer.Forget(&p.Peer)
 	f.forks.Forget(&p.Peer)
@@ -334,7 +335,7 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 
 // onSaved makes one replica a source for the block that it has named, in case the tree does not bring that.
 func (f *Feed) onSaved(link node.Link) {
-	if !slices.ContainsFunc(f.peers, func(p *peer) bool { return p.Link == link || p.Patient && !p.Contact }) {
+	if !slices.ContainsFunc(f.settled, func(p *peer) bool { return p.Link == link || p.Patient && !p.Contact }) {
 		p := f.hear(link)
 		p.Patient = true
 		f.sendHave(p)

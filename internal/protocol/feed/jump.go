@@ -32,7 +32,7 @@ func (pl *puller) fillFromDepot() {
 		return
 	}
 	var best *peer
-	for _, p := range pl.peers {
+	for _, p := range pl.settled {
 		switch {
 		case !far(pl.State().Height(), p.Height) || !pl.inDepot(p):
 		case p.asked || p.offer != nil:
@@ -124,7 +124,7 @@ func (pl *puller) mayStillReplay(p *peer, height uint64) bool {
 		return false
 	}
 	waited := pl.env.Uptime() - p.aheadSince - pl.plan.Slack
-	return waited < fetch.Limit/4 && slices.ContainsFunc(pl.peers, func(other *peer) bool {
+	return waited < fetch.Limit/4 && slices.ContainsFunc(pl.settled, func(other *peer) bool {
 		hasThem := other.Height > own && pl.env.Uptime() >= other.pullAt
 		willPush := other.Follow != 0 && other.delivered > 0 && p.Follow == 0 && waited < fetch.Patience
 		return other != p && other.Standing() && other.failures == 0 && (hasThem || willPush)

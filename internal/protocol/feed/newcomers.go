@@ -17,7 +17,7 @@ func (sc *scout) SeekNewcomer(slot uint32) {
 	}
 	now := sc.env.Uptime()
 	var best *peer
-	for _, p := range sc.peers {
+	for _, p := range sc.settled {
 		switch {
 		case !sc.mayListNewcomer(p, slot):
 		case sc.owesFront(p) && now-p.question.at < fetch.Patience:

@@ -185,7 +185,7 @@ func (pl *puller) dropOffer(o *offer) {
 		o.Source.offer = nil
 	}
 	if o.Crossing() && !pl.isOpen(o.Name()) {
-		for _, p := range pl.peers {
+		for _, p := range pl.settled {
 			p.knows = slices.DeleteFunc(p.knows, func(name wire.ObjectName) bool { return name == o.Name() })
 		}
 	}

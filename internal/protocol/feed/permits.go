@@ -137,7 +137,7 @@ func (ps *permits) grants(outing wire.Outing) bool {
 
 // shutIn allows for the stalls of a stream on a full line, which is when permits matter most.
 func (ps *permits) shutIn() bool {
-	for _, p := range ps.peers {
+	for _, p := range ps.settled {
 		ps.noteSupplier(p)
 	}
 	return ps.env.Uptime()-max(ps.suppliedAt, ps.startedAt) > StaleAfter

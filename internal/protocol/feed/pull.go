@@ -119,11 +119,19 @@ func (pl *puller) resume() {
 // of a relay that is slow, since each has another, and weighing them all would keep it behind.
 const maxGuestClaims = 4
 
-// bestGuests returns the mobile machines that the scheduler would ask first, so that those which fail cannot keep the places.
-func (pl *puller) bestGuests() (best []*peer) {
+// sources returns the peers that a pull weighs. Of the mobile machines, those are the ones that it has asked
+// and the ones that the scheduler would ask first, so that those which fail cannot keep the places.
+func (pl *puller) sources() []*peer {
+	if len(pl.settled) == len(pl.peers) {
+		return pl.peers
+	}
 	now, own := pl.env.Uptime(), pl.State().Height()
+	var best, asked []*peer
 	for _, p := range pl.peers {
-		if !p.unaskedGuest() || p.Height <= own {
+		if p.Roams && (p.asked || p.offer != nil) {
+			asked = append(asked, p)
+		}
+		if !p.Roams || p.Height <= own || p.asked || p.offer != nil {
 			continue
 		}
 		at := len(best)
@@ -136,10 +144,8 @@ func (pl *puller) bestGuests() (best []*peer) {
 		best = slices.Insert(best, at, p)
 		best = best[:min(len(best), maxGuestClaims)]
 	}
-	return best
+	return slices.Concat(pl.settled, asked, best)
 }
-
-func (p *peer) unaskedGuest() bool { return p.Roams && !p.asked && p.offer == nil }
 
 // pull asks one more source, if the scheduler chooses one.
 func (pl *puller) pull() {
@@ -151,16 +157,13 @@ func (pl *puller) pull() {
 	}
 	pl.fillFromDepot()
 	now, own := pl.env.Uptime(), pl.State().Height()
-	arriving := slices.ContainsFunc(pl.peers, pl.sendsWhole)
+	arriving := slices.ContainsFunc(pl.settled, pl.sendsWhole)
 	var claims []fetch.Claim[*peer]
-	guests, tree := pl.bestGuests(), sync.OnceValue(pl.tree)
-	for _, p := range pl.peers {
+	tree := sync.OnceValue(pl.tree)
+	for _, p := range pl.sources() {
 		pl.review(p)
 		// The scheduler knows of an offer already. Only a near one also keeps the next near source from being asked.
 		if p.Height <= own || p.offer != nil && p.offer.Way != fetch.Near {
-			continue
-		}
-		if p.unaskedGuest() && !slices.Contains(guests, p) {
 			continue
 		}
 		c := pl.claimOf(p, tree())

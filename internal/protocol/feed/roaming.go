@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
@@ -47,8 +49,17 @@ func (f *Feed) ServeMobile(link node.Link, rests bool) {
 		f.SendBeacon(&p.Peer)
 	}
 	p.pulsedAt = now
+	f.unsettle(p)
 	f.pacer.Roams(&p.Peer, rests)
 	f.pushAmong([]*peer{p}, func(*neighbour.Peer) bool { return true })
+}
+
+// unsettle comes before a peer first counts as mobile, and when its link ends.
+func (st *station) unsettle(p *peer) {
+	if last := len(st.settled) - 1; !p.Roams {
+		st.settled[slices.Index(st.settled, p)] = st.settled[last]
+		st.settled = slices.Delete(st.settled, last, last+1)
+	}
 }
 
 // Roams reports whether a link is one that a mobile machine keeps to this node.

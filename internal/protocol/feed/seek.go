@@ -24,12 +24,12 @@ func (f *Feed) SeekEntry(slot uint32, height uint64) {
 	f.pacer.CatchUp()
 	f.Seek()
 	f.SeekNewcomer(slot)
-	source, now := f.supplier(), f.env.Uptime()
-	if now < f.seekAgainAt {
+	if f.env.Uptime() < f.seekAgainAt {
 		return
 	}
-	f.seekAgainAt = now + seekEvery
-	for _, p := range f.peers {
+	f.seekAgainAt = f.env.Uptime() + seekEvery
+	source := f.supplier()
+	for _, p := range f.settled {
 		if p == source || p.Follow != 0 && p.far && f.inDepot(p) { // the latter is on trial, perhaps for a parent that has frozen
 			f.send(p, wire.Encode(&wire.Seek{Slot: slot, Height: height}))
 		}
@@ -46,7 +46,7 @@ func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 	if from.Follower == 0 {
 		return
 	}
-	f.push(func(p *neighbour.Peer) bool { return p == &from.Peer })
+	f.pushAmong([]*peer{from}, func(*neighbour.Peer) bool { return true })
 	if !f.isServer() {
 		f.SeekEntry(m.Slot, m.Height)
 	}
@@ -68,15 +68,19 @@ func (f *Feed) AskProof(link node.Link, slot uint32) {
 }
 
 // DepotSupplies reports whether SeekEntry can be expected to work: the machine follows a source, and that brings it heads or beacons.
-func (f *Feed) DepotSupplies() bool { return f.supplier() != nil && (!f.Overdue() || f.Downloading()) }
+// A depot that has been cut off is overdue until it has its whole roster, although its tree has pages long before.
+func (f *Feed) DepotSupplies() bool {
+	source := f.supplier()
+	return source != nil && (!f.Overdue() || f.Downloading() || f.backlogged() || source.failures == 0 && source.Claim() > f.State().Height())
+}
 
 // supplier returns the node's parent, or else the source that it follows outside its depot, or nil.
 func (st *station) supplier() *peer {
 	if parent := st.parent(); parent != nil {
 		return parent
 	}
-	if i := slices.IndexFunc(st.peers, func(p *peer) bool { return p.Follow != 0 && p.Marked && !st.inDepot(p) }); i >= 0 {
-		return st.peers[i]
+	if i := slices.IndexFunc(st.settled, func(p *peer) bool { return p.Follow != 0 && p.Marked && !st.inDepot(p) }); i >= 0 {
+		return st.settled[i]
 	}
 	return nil
 }

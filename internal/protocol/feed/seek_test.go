@@ -79,3 +79,22 @@ func TestAFalseHeightCostsTheUplinkAFewBytesASecond(t *testing.T) {
 		t.Errorf("the root sent %d", seeks)
 	}
 }
+
+func TestADepotThatHasBeenCutOffSuppliesAsSoonAsItsTreeTellsOfAHead(t *testing.T) {
+	w := newWorld(t, 3)
+	replica, _, leaves := w.depotBelow(1)
+	leaf := leaves[0]
+	if w.Run(feed.StaleAfter); leaf.Feed.DepotSupplies() {
+		t.Fatal("a tree that has brought nothing for long is counted on")
+	}
+	w.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		_, blocks := m.(*wire.Blocks)
+		return to != leaf.Node || !blocks && !isRoster(m)
+	}
+	w.rotate(300)
+	w.offer(replica)
+	w.await("word of the head", 3*time.Second, leaf.Feed.DepotSupplies)
+	if leaf.Height() == w.State.Height() {
+		t.Error("the head has not been kept from the leaf")
+	}
+}

@@ -40,7 +40,7 @@ func (st *station) leadsUp(p *peer) bool { return p.Chosen && p.Standing() && !s
 // watchDepot asks the machines above this one to share what is crossing the uplink.
 func (st *station) watchDepot() {
 	now := st.env.Uptime()
-	for _, p := range st.peers {
+	for _, p := range st.settled {
 		if now >= p.watchAgainAt && st.leadsUp(p) {
 			p.watchAgainAt = now + fetch.Limit/4
 			st.send(p, wire.Encode(&wire.Watch{}))
@@ -73,7 +73,7 @@ func (st *station) shareOffers() {
 		if !o.Crossing() {
 			continue
 		}
-		for _, p := range st.peers {
+		for _, p := range st.settled {
 			if st.sharesWith(p, o.Source) && isOfUse(o, p) && !slices.Contains(p.knows, o.Name()) {
 				st.shareOffer(p, o)
 			}
@@ -111,7 +111,7 @@ func (st *station) deputy() (found *peer) {
 		return nil
 	}
 	lowest := uint32(math.MaxUint32)
-	for _, p := range st.peers {
+	for _, p := range st.settled {
 		if link, guarded := p.Link.(memberLink); guarded && p.Follower != 0 && !st.crosses(p) {
 			if slot, proved := link.Member(); proved && slot < lowest {
 				found, lowest = p, slot
@@ -142,7 +142,7 @@ func (st *station) shareChunk(from *peer, chunk *wire.SharedChunk) {
 	all := slices.ContainsFunc(st.plan.Offers(), func(o *offer) bool {
 		return o.Class != wire.ClassPages && slices.ContainsFunc(o.Chunks, func(c wire.Chunk) bool { return c.Hash == chunk.Hash })
 	})
-	for _, p := range st.peers {
+	for _, p := range st.settled {
 		if p != from && slices.ContainsFunc(p.knows, st.isOpen) && st.sharesWith(p, from) && (all || st.leadsUp(p) || p == deputy || st.dueProof(p)) {
 			st.sendChunk(p, frame)
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
 )
 
@@ -41,6 +42,18 @@ func (pl *puller) replayInTurn(p *peer, blocks []trust.SealedBlock) bool {
 		pl.env.Post(pl.beginReplay)
 	}
 	return true
+}
+
+// AfterUrgentBlocks calls f once the blocks that have come are replayed, or at once if a leaf could wait its turn for all of them.
+func (st *station) AfterUrgentBlocks(f func()) {
+	urgent := func(blocks []trust.SealedBlock) bool {
+		return slices.ContainsFunc(blocksAbove(blocks, st.State().Height()), func(b trust.SealedBlock) bool { return wave.Urgent(st.denials, &b.Block) })
+	}
+	if slices.ContainsFunc(st.settled, func(p *peer) bool { return urgent(p.inbox) }) || slices.ContainsFunc(st.replays, func(r replay) bool { return urgent(r.blocks) }) {
+		st.env.Post(f)
+	} else {
+		f()
+	}
 }
 
 func blocksAbove(blocks []trust.SealedBlock, height uint64) []trust.SealedBlock {

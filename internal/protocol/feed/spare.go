@@ -57,7 +57,7 @@ func (st *station) Far(link node.Link) { st.peer(link).far = true }
 // It reports false if that would disturb a catch-up.
 func (f *Feed) Ping(link node.Link) bool {
 	p, height := f.byLink[link], f.State().Height()
-	if p == nil || p.asked || height == 0 || p.Height > height {
+	if p == nil || p.asked || height == 0 || p.Height > height || f.backlogged() { // the answer would bring those blocks again
 		return false
 	}
 	p.pinged = true
@@ -77,8 +77,8 @@ func (st *station) Dependants() (links []node.Link) {
 
 // SettledDependants is Dependants without the mobile machines, of which a relay has thousands.
 func (st *station) SettledDependants() (links []node.Link) {
-	for _, p := range st.peers {
-		if !p.Roams && (p.Follower != 0 || p.kept) {
+	for _, p := range st.settled {
+		if p.Follower != 0 || p.kept {
 			links = append(links, p.Link)
 		}
 	}
@@ -93,7 +93,7 @@ func (pl *puller) noteLead(p *peer, height uint64) {
 		return
 	}
 	brought := cmp.Or(p.brought[0], p.brought[1])
-	if slices.ContainsFunc(pl.peers, func(source *peer) bool { return source.Follow != 0 && source.pushed >= brought }) {
+	if slices.ContainsFunc(pl.settled, func(source *peer) bool { return source.Follow != 0 && source.pushed >= brought }) {
 		p.pullAt = pl.env.Uptime() + max(spareWait, pl.AwaitWave(height))
 	}
 }

@@ -51,8 +51,9 @@ type station struct {
 	mobile   bool
 	met      []uint32
 	visitors int
-	peers    []*peer
-	byLink   map[node.Link]*peer
+	// settled is the peers without the mobile machines, of which a relay has thousands.
+	peers, settled []*peer
+	byLink         map[node.Link]*peer
 	// table has the same peers, in the same order, as other packages see them.
 	table *neighbour.Table
 	// introduced follows the first mark that is sent on a link.
@@ -153,7 +154,7 @@ func (st *station) peer(link node.Link) *peer {
 	p := st.byLink[link]
 	if p == nil {
 		p = &peer{Peer: neighbour.Peer{Link: link}, since: st.env.Uptime(), heard: st.env.Uptime()}
-		st.peers, st.byLink[link] = append(st.peers, p), p
+		st.peers, st.settled, st.byLink[link] = append(st.peers, p), append(st.settled, p), p
 		st.table.Add(&p.Peer)
 	}
 	return p

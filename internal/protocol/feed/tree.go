@@ -136,7 +136,7 @@ func (st *station) SetTop(top bool) { st.top = top }
 // parent returns the machine of its own depot that this node follows and that has answered, or nil.
 // Of several it is one that leads up, and not one on trial.
 func (st *station) parent() (found *peer) {
-	for _, p := range st.peers {
+	for _, p := range st.settled {
 		if !st.top && p.Follow != 0 && p.Marked && st.inDepot(p) && (found == nil || found.far) {
 			found = p
 		}

@@ -25,7 +25,7 @@ func (st *station) Supplied() bool { return st.Downloading() || st.awaitsAnswer(
 
 // awaitsAnswer reports whether a source that this node chose has only just been asked, or its answer waits for the processor.
 func (st *station) awaitsAnswer() bool {
-	return st.backlogged() || slices.ContainsFunc(st.peers, func(p *peer) bool {
+	return st.backlogged() || slices.ContainsFunc(st.settled, func(p *peer) bool {
 		heardAt, owes := st.owes(p)
 		return owes && p.failures == 0 && st.preferred(p) && st.env.Uptime()-heardAt < fetch.Hedge+st.plan.Slack
 	})
@@ -33,7 +33,7 @@ func (st *station) awaitsAnswer() bool {
 
 // backlogged reports whether blocks or pages have come from a source that this node chose, and wait for the processor.
 func (st *station) backlogged() bool {
-	return len(st.replays) > 0 || slices.ContainsFunc(st.peers, func(p *peer) bool {
+	return len(st.replays) > 0 || slices.ContainsFunc(st.settled, func(p *peer) bool {
 		continues := len(p.inbox) > 0 && p.inbox[0].Header.Height <= st.State().Height()+1 && p.pushed > st.State().Height()
 		return p.failures == 0 && (continues || p.answersPosted > 0)
 	})

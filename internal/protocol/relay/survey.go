@@ -90,10 +90,11 @@ func (r *Relay) Recheck(stall Stall, retry func()) {
 	})
 }
 
-// echoed takes a link's echo, once the blocks that came before it have been replayed.
+// echoed takes a link's echo, once any urgent blocks that came before it have been replayed.
+// A machine that is short of processor time stalls again while it waits for the routine ones, and would never be sure.
 func (r *Relay) echoed(from *tie) {
 	if s := r.survey; s != nil && slices.Contains(s.echoing, from) {
-		r.env.Post(func() {
+		r.feed.AfterUrgentBlocks(func() {
 			if s.echoed = append(s.echoed, from); r.survey == s && r.collect() {
 				s.retry()
 			}

@@ -172,17 +172,27 @@ func (w *Pacer) mayLead(p *neighbour.Peer) bool {
 // HasteOf returns how much sooner than others some blocks start a wave. It is asked before they settle their denials.
 func HasteOf(denials *blocklist.List, applied []trust.Applied) (haste time.Duration) {
 	for i := range applied {
-		for j := range applied[i].Entries {
-			u := &applied[i].Entries[j].Update
-			switch u.Kind {
-			case trust.KindChange, trust.KindHeal, trust.KindRelease, trust.KindResume, trust.KindResumption, trust.KindReinstate, trust.KindAmend, trust.KindAmendment:
+		haste = max(haste, hasteOf(denials, applied[i].Entries))
+	}
+	return haste
+}
+
+// Urgent reports whether a block would go to every machine at once, without waiting for a wave or a leaf's turn. The block need not be verified.
+func Urgent(denials *blocklist.List, block *trust.Block) bool {
+	entries, err := block.Entries()
+	return err != nil || hasteOf(denials, entries) >= Every
+}
+
+func hasteOf(denials *blocklist.List, entries []trust.Entry) (haste time.Duration) {
+	for i := range entries {
+		switch u := &entries[i].Update; u.Kind {
+		case trust.KindChange, trust.KindHeal, trust.KindRelease, trust.KindResume, trust.KindResumption, trust.KindReinstate, trust.KindAmend, trust.KindAmendment:
+			return Every
+		case trust.KindHold, trust.KindOrder, trust.KindRevoke, trust.KindDenial:
+			if !heralded(denials, u) {
 				return Every
-			case trust.KindHold, trust.KindOrder, trust.KindRevoke, trust.KindDenial:
-				if !heralded(denials, u) {
-					return Every
-				}
-				haste = heraldedHaste
 			}
+			haste = heraldedHaste
 		}
 	}
 	return haste
