@@ -14,7 +14,6 @@ package access
 
 import (
 	"slices"
-	"time"
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
@@ -53,7 +52,7 @@ type Config struct {
 	Unproved func()
 	// Roll gets the messages of roll calls, which travel on any link between readers. Parted tells of a link to a machine that has ended.
 	Roll   func(node.Link, wire.Message)
-	Parted func(slot uint32, silence time.Duration)
+	Parted func(link node.Link, slot uint32)
 }
 
 // A Register knows machines by their identities.

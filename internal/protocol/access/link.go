@@ -64,7 +64,7 @@ func (l *link) end() {
 		l.closed, l.requests, l.withheld = true, nil, nil
 		l.guard.forget(l)
 		if tell := l.guard.cfg.Parted; tell != nil && l.isMember() {
-			tell(l.standing.slot, l.Silence())
+			tell(l, l.standing.slot)
 		}
 	}
 }

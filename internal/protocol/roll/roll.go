@@ -73,9 +73,10 @@ type Machine struct {
 	// Peers yields the slot of each peer from which a packet has come, with the time since.
 	Peers iter.Seq2[uint32, time.Duration]
 
-	neighbours neighbours
-	signers    map[trust.SignerID]*caller
-	routes     map[[16]byte]*route
+	heardAt, nearAt sightings
+	swept           time.Duration
+	signers         map[trust.SignerID]*caller
+	routes          map[[16]byte]*route
 	// summoned has the uptime at which the machine last answered each signer for itself.
 	summoned map[trust.SignerID]time.Duration
 }
@@ -159,10 +160,10 @@ func (r *Machine) answer(m *wire.Summons, back *route) {
 		return
 	}
 	asked := named(slot)
+	heard := r.heard(func(other uint32) bool { return seeks(m, head, other) && (asked || named(other)) })
 	if asked && seeks(m, head, slot) {
 		r.summoned[m.Signer] = r.Env.Uptime()
 	}
-	heard := r.heard(func(other uint32) bool { return seeks(m, head, other) && (asked || named(other)) })
 	_, isRelay := circuit.Named(head, slot)
 	for first := asked || isRelay; first || len(heard) > 0; first = false {
 		p := wire.RollAnswer{Slot: slot, Site: site, Neighbours: heard[:min(len(heard), wire.MaxNeighbours)]}

@@ -78,8 +78,9 @@ func (n *Neighbour) Code(c *codec.Coder) {
 
 // A RollAnswer is a machine's answer to a Summons, signed by its identity key.
 type RollAnswer struct {
-	Slot       uint32
-	Site       Site
+	Slot uint32
+	Site Site
+	// Neighbours are by slot. One that has had a link with no relay or NAT on the way is listed again, with the silence of that link.
 	Neighbours []Neighbour
 	Signature  trust.Signature
 }

@@ -26,7 +26,7 @@ func (a *Agent) guardLinks() node.Env {
 		Unproved:  func() { a.feed.Seek() },
 		Shown:     a.shownOutside,
 		VotedOut:  a.provedOut,
-		Parted:    a.presence.Heard,
+		Parted:    a.presence.HeardOn,
 		Roll: func(link node.Link, m wire.Message) {
 			if a.feed != nil {
 				a.presence.Handle(link, m)

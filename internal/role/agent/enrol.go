@@ -177,7 +177,7 @@ func enrolling(d disk.Disk, network trust.Hash, e Enrolment) (*keyring, error) {
 
 // networkFiles lists all but the keys, with those that only older versions wrote.
 func networkFiles() []string {
-	return append(store.Files(), forkFile, addressesFile, neighboursFile, relayPortsFile, bulletinsFile, revouchesFile, vouchesFile, earlierFile, "removals", namesFile, nameIndexFile, "displacements")
+	return append(store.Files(), forkFile, addressesFile, neighboursFile, relayPortsFile, bulletinsFile, sightingsFile, revouchesFile, vouchesFile, earlierFile, "removals", namesFile, nameIndexFile, "displacements")
 }
 
 func forgetNetwork(d disk.Disk) error { return store.Remove(d, networkFiles()...) }

@@ -27,6 +27,7 @@ type presence struct {
 	// missed is the time for which the machine has run since its last summons or call, as of the uptime looked.
 	missed, looked time.Duration
 	timer          node.Timer
+	sightings      sightings
 }
 
 // A silenceTimer is a Tunnel that knows when each peer last sent a packet.
@@ -94,6 +95,7 @@ func (p *presence) review() {
 		p.missed = 0
 		p.callIn()
 	}
+	p.sightings.review(a, pace/2)
 	later(a.env, &p.timer, step, p.review)
 }
 

@@ -16,7 +16,6 @@ import (
 	"meshlock/internal/role/signer"
 	"meshlock/internal/role/signer/admit"
 	"meshlock/internal/sim"
-	"meshlock/internal/sim/simtest"
 )
 
 // late is by when a machine that has been silent for the limit must have ended.
@@ -92,14 +91,59 @@ func TestA6ASiteThatIsCutOffLosesNoMachineWhateverItIsCalled(t *testing.T) {
 		}
 		w.Run(limit)
 		w.cutOff(york[3:])
-		if w.Run(4 * limit); name == (wire.Site{}) {
-			w.spared()
-			continue
-		}
-		if slices.ContainsFunc(york, func(m *machine) bool { return w.stateOf(m) == gone }) {
-			t.Error("a running machine is revoked")
-		}
-		simtest.ExpectFault(t, slices.ContainsFunc(york, func(m *machine) bool { return w.stateOf(m) == idle }), "a running machine that has had a link to its twin site is suspended")
+		w.Run(4 * limit)
+		w.spared()
+	}
+}
+
+func TestA6AMachineIsJudgedThoughNoNeighbourIsOnItsSubnet(t *testing.T) {
+	p := small
+	p.size = 20
+	w := p.start(t)
+	leaves := w.in("leeds")[18:]
+	for _, m := range leaves {
+		m.site.LAN[7] = 1
+		m.Restart()
+	}
+	container := w.join(w.token(admit.TokenSpec{Life: trust.Life{Idle: uint32(limit / time.Second)}}), "leeds")
+	container.site = leaves[0].site
+	container.Restart()
+	w.Run(limit / 2)
+	for _, dead := range []*machine{container, leaves[0]} {
+		dead.PowerOff()
+		w.becomes(dead, idle, limit-10*time.Second, late+limit/4)
+	}
+}
+
+func TestA6AMachineThatRanWhileItsSiteWasCutOffHasItsWholeTimeAgain(t *testing.T) {
+	w := small.start(t)
+	site, spare := w.in("leeds"), w.in("leeds")[5]
+	spare.PowerOff()
+	w.Run(limit * 3 / 4)
+	w.cutOff(site)
+	spare.Restart()
+	w.Run(limit / 2)
+	for _, m := range site {
+		m.PowerOff()
+	}
+	w.Heal()
+	for _, m := range site[:5] {
+		m.Restart()
+	}
+	w.becomes(spare, idle, limit*3/4, late)
+}
+
+func TestASignerThatWasCutOffDatesAnAdmissionByItsBlock(t *testing.T) {
+	w := noPolicy.start(t)
+	away := w.signers[3]
+	w.Isolate(away.Node)
+	m := w.join(w.token(admit.TokenSpec{}), "leeds")
+	m.PowerOff()
+	w.Run(time.Minute)
+	w.Heal()
+	w.Run(30 * time.Second)
+	if seen, others := away.Watch().Sighting(m.target.Slot).Seen, w.signers[0].Watch().Sighting(m.target.Slot).Seen; seen.Sub(others).Abs() > 2*time.Second {
+		t.Errorf("it was last seen at %v, and by the others at %v", seen, others)
 	}
 }
 
@@ -390,6 +434,7 @@ func TestWithoutAPolicyASignerStillSaysWhatItHasObserved(t *testing.T) {
 		seen, isCut := watch.Sighting(m.target.Slot), slices.Contains(cut, m)
 		switch {
 		case m == dead && (seen.Unheard < time.Minute || seen.Unheard > 80*time.Second), m != dead && !isCut && (seen.Unheard > 0 || seen.Seen.IsZero()),
+			isCut && (seen.Unheard == 0 || seen.Unheard > 10*time.Second),
 			seen.Unwitnessed != isCut, seen.Silent > 0:
 			t.Errorf("%s in %s: %+v", m.Name, m.depot, seen)
 		}

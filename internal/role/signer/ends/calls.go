@@ -42,6 +42,7 @@ type call struct {
 	// answered says that any machine has, and witnesses has the places from which one did so past the replicas.
 	answered  bool
 	witnesses map[place]bool
+	networks  networks
 	// missing counts the answers that have arrived, and are unverified or were dropped.
 	missing int
 }
@@ -54,12 +55,17 @@ type answer struct {
 	presence *wire.RollAnswer
 }
 
-// call summons depots, which are given with their sizes. It returns the time that it will take to send the summonses.
-func (k *caller) call(depots map[roster.Depot]int, ephemeral bool) (_ *call, sending time.Duration) {
+// call summons all machines of some depots, and the ephemeral machines of others. Each is given with the number that it seeks.
+// It returns the time that it will take to send the summonses.
+func (k *caller) call(whole, ephemeral map[roster.Depot]int) (_ *call, sending time.Duration) {
 	c := &call{began: k.view.Env.Uptime(), witnesses: map[place]bool{}}
 	if !k.view.Head().Settings().OldAgentsEnded { // agents of 0.9.1 would not pass a summons on
 		return c, 0
 	}
+	return c, max(k.summonAll(c, whole, false), k.summonAll(c, ephemeral, true))
+}
+
+func (k *caller) summonAll(c *call, depots map[roster.Depot]int, ephemeral bool) (sending time.Duration) {
 	for left := slices.Sorted(maps.Keys(depots)); len(left) > 0; sending += sliceGap {
 		count := 0
 		for machines := 0; count < min(len(left), wire.MaxSummoned) && machines < sliceMachines; count++ {
@@ -69,7 +75,7 @@ func (k *caller) call(depots map[roster.Depot]int, ephemeral bool) (_ *call, sen
 		k.view.Env.After(sending, func() { k.summon(c, m) })
 		left = left[count:]
 	}
-	return c, max(0, sending-sliceGap)
+	return max(0, sending-sliceGap)
 }
 
 func (k *caller) nonce() (nonce [16]byte) {
@@ -159,14 +165,19 @@ func (k *caller) count(a *answer) {
 		return
 	}
 	m.locate(a.presence.Site)
-	for _, p := range append(m.answersFor(), place{scope: oneMachine, slot: a.slot}) {
+	a.call.networks.add(a.slot, m)
+	for _, p := range m.answersFor() {
 		a.call.witnesses[p] = true
 	}
 	if _, isRelay := circuit.Named(k.links.Head(), a.slot); isRelay {
 		a.call.witnesses[allRelays] = true
 	}
-	for _, n := range a.presence.Neighbours {
-		k.register.hear(n.Slot, roll.Seconds(uint64(n.Silence)))
-		k.register.sponsor(n.Slot, a.slot)
+	for i, n := range a.presence.Neighbours {
+		silence := roll.Seconds(uint64(n.Silence))
+		if i == 0 || n.Slot != a.presence.Neighbours[i-1].Slot {
+			k.register.hear(n.Slot, silence)
+		} else if k.register.sponsor(n.Slot, a.slot, silence); silence < together {
+			a.call.networks.link(a.slot, n.Slot)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package ends
 import (
 	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (j *judge) due(cause trust.Cause) (slots []uint32, next time.Duration) {
 	case trust.CauseTime:
 		return j.overTime()
 	case trust.CauseIdle:
-		slots = j.register.withinRate(j.view.Head().Settings(), j.silent(0))
+		slots = j.register.withinRate(j.view.Head().Settings(), j.silent(0), j.register.now())
 		slices.Sort(slots)
 		return slots, longestSleep
 	default:
@@ -107,14 +108,15 @@ func (g *register) drain(settings *trust.Settings, watched time.Duration) {
 	}
 }
 
-// withinRate keeps the ephemeral machines, and in each depot as many others as its rate has room for. It takes the longest silent,
-// whatever it is asked about. So ballots that have yet to be sealed name the same machines, and cannot add up to more.
-func (g *register) withinRate(settings *trust.Settings, slots []uint32) []uint32 {
+// withinRate keeps the ephemeral machines, and in each depot as many others as its rate has room for. All signers take them
+// in one order, whatever they are asked about. So ballots that have yet to be sealed name the same machines, and cannot add up to more.
+// The order changes daily, so a machine that only some signers find silent does not hold up the rest for good.
+func (g *register) withinRate(settings *trust.Settings, slots []uint32, now time.Time) []uint32 {
 	if len(slots) == 0 {
 		return nil
 	}
-	room := g.rates(settings)
-	slices.SortStableFunc(slots, func(a, b uint32) int { return cmp.Compare(g.machines[b].silent, g.machines[a].silent) })
+	room, order := g.rates(settings), uint32(rand.NewPCG(uint64(now.Unix()/(24*60*60)), 0).Uint64())
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(a^order, b^order) })
 	return slices.DeleteFunc(slots, func(slot uint32) bool {
 		m := &g.machines[slot]
 		if m.ephemeral() {

@@ -23,7 +23,7 @@ func TestTheDefaultRateKeepsUpWithTheBrief(t *testing.T) {
 		g.machines = append(g.machines, slices.Repeat([]machine{{depot: depot + 1}}, []int{25, 242}[depot%2])...)
 	}
 	running, ended, latest := len(g.machines), 0, time.Duration(0)
-	for range 90 * day / roll.Slowest {
+	for round := range 90 * day / roll.Slowest {
 		var due []uint32
 		for slot, m := range g.all {
 			if int(slot) < running {
@@ -33,7 +33,7 @@ func TestTheDefaultRateKeepsUpWithTheBrief(t *testing.T) {
 			}
 		}
 		g.drain(settings, roll.Slowest)
-		for _, slot := range g.withinRate(settings, due) {
+		for _, slot := range g.withinRate(settings, due, time.Unix(0, 0).Add(round*roll.Slowest)) {
 			m := &g.machines[slot]
 			g.expired[m.depot]++
 			ended, *m = ended+1, machine{}
@@ -51,9 +51,21 @@ func TestTheDefaultRateKeepsUpWithTheBrief(t *testing.T) {
 
 func TestBallotsForOneDepotNeverAddUpToMoreThanItsRate(t *testing.T) {
 	g := &register{machines: slices.Repeat([]machine{{depot: 1}}, 40), expired: map[roster.Depot]float64{1: 1}}
-	g.machines[7].silent, g.machines[9].term.Idle = time.Hour, 600
-	// The rate is 4, of which one is used. The longest silent comes first, and an ephemeral machine does not count.
-	if got := g.withinRate(new(trust.Settings), []uint32{1, 2, 3, 5, 7, 9}); !slices.Equal(got, []uint32{7, 1, 2, 9}) {
-		t.Errorf("it would end %v", got)
+	g.machines[9].term.Idle = 600
+	// The rate is 4, of which one is used, and an ephemeral machine does not count. Signers agree, whatever silences they have counted.
+	chosen := map[uint32]bool{}
+	for day := range 30 {
+		now := time.Unix(0, 0).AddDate(0, 0, day)
+		first := g.withinRate(new(trust.Settings), []uint32{1, 2, 3, 5, 7, 9}, now)
+		g.machines[day%8].silent += time.Duration(day) * time.Hour
+		if again := g.withinRate(new(trust.Settings), []uint32{9, 7, 5, 3, 2, 1}, now.Add(time.Hour)); len(first) != 4 || !slices.Contains(first, 9) || !slices.Equal(first, again) {
+			t.Errorf("it would end %v, and then %v", first, again)
+		}
+		for _, slot := range first {
+			chosen[slot] = true
+		}
+	}
+	if len(chosen) != 6 {
+		t.Errorf("only %v ever have a turn", chosen)
 	}
 }

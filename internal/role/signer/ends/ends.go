@@ -4,6 +4,7 @@
 //	calls.go     asking the machines: a summons past the replicas, and a poll through them
 //	rounds.go    when it asks, and how silence adds up
 //	places.go    whose answers show that a machine was within reach
+//	networks.go  which machines are proved to share a network
 //	due.go       which machines it would end
 //	ballots.go   agreeing with the other signers
 //	sightings.go  what operators are told
@@ -12,7 +13,7 @@
 // Ending a machine that runs is the worst fault, so every doubt delays an end:
 //
 //   - Any sign of life counts, by whatever way it comes. Silence counts only from one roll call to the next,
-//     and only if the machine's site and one of its neighbours answered both of them, past the replicas.
+//     and only if the machine's site and a machine near it answered both of them, past the replicas.
 //   - Only an ephemeral machine is revoked for its silence.
 //   - Silence is timed by the monotonic clock. The wall clock only lines up the signers' roll calls.
 //   - A signer votes on its own observations, and only just after a roll call that the machine has missed.
@@ -76,7 +77,7 @@ func Start(v *view.View, cfg Config) (*Watch, error) {
 func (w *Watch) Advanced(applied []trust.Applied) {
 	head := w.view.Head()
 	hasTerms, policy := w.register.follow(head), head.Settings().ExpireAfter
-	w.register.noteUpdates(applied, w.view.Ready())
+	w.register.noteUpdates(applied)
 	if hasTerms || policy != w.rounds.policy {
 		w.wakeSoon()
 	}

@@ -1,17 +1,18 @@
 package ends
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"meshlock/internal/core/roster"
 )
 
-// A place is a site, a depot's wired machines, a whole depot, one machine, or one of the two that belong to no depot.
+// A place is a site, a depot's wired machines, a whole depot, or one of the two that belong to no depot.
 type place struct {
 	depot roster.Depot
 	scope scope
 	lan   [8]byte
-	slot  uint32
 }
 
 type scope uint8
@@ -22,7 +23,6 @@ const (
 	wholeDepot
 	mobiles
 	relays
-	oneMachine
 )
 
 var allMobiles, allRelays = place{scope: mobiles}, place{scope: relays}
@@ -65,32 +65,44 @@ func (r *rounds) anchors() map[place]int {
 // witnessedIn reports whether a call would have reached a machine, as far as the answers of others show.
 //
 // Two sites can have one name, and a machine may have no link that a summons takes. So for a wired machine that lasts, the name of its site
-// is never enough: one of the machines that last spoke for it must have answered too, unless all of those have ended since.
+// is never enough: a machine that was last near it must have answered, from a network that has this site. That is waived if all of those have ended since.
 func (g *register) witnessedIn(m *machine, c *call, anchors map[place]int) bool {
 	if m.mobile || m.ephemeral() {
 		return m.placedIn(c, anchors)
 	}
 	answered, ended := false, 0
-	for _, slot := range m.sponsors {
-		if other := g.at(slot); other == nil || other.idle() {
+	for _, s := range m.sponsors {
+		if other := g.at(s.slot); other == nil || other.idle() {
 			ended++
 		}
-		answered = answered || c.witnesses[place{scope: oneMachine, slot: slot}]
+		answered = answered || c.networks.has(s.slot, m.lan)
 	}
 	return m.lan != [8]byte{} && c.witnesses[m.places()[site]] && (answered || ended > 0 && ended == len(m.sponsors))
 }
 
-// maxSponsors is how many of the machines that have spoken for another are kept.
-const maxSponsors = 4
+const (
+	// maxSponsors is how many of the machines that were last near another are kept.
+	maxSponsors = 4
+	// together is more than the silence of a link that works.
+	together = time.Minute
+)
 
-// sponsor notes that a wired machine of its own depot has named a machine as its neighbour.
-func (g *register) sponsor(slot, by uint32) {
+// A sponsor is the slot of a machine, and the uptime at which it was last near another. Only the slot is stored.
+type sponsor struct {
+	slot uint32
+	at   time.Duration
+}
+
+// sponsor notes that a wired machine of its own depot was near a machine some time ago. It keeps only the last to be, since the others may have moved.
+func (g *register) sponsor(slot, by uint32, age time.Duration) {
 	m, other := g.at(slot), g.at(by)
 	if m == nil || slot == by || other.depot != m.depot || other.mobile || other.ephemeral() {
 		return
 	}
-	m.sponsors = slices.DeleteFunc(m.sponsors, func(known uint32) bool { return known == by })
-	m.sponsors = append(slices.Delete(m.sponsors, 0, max(0, len(m.sponsors)+1-maxSponsors)), by)
+	all := append(slices.DeleteFunc(m.sponsors, func(s sponsor) bool { return s.slot == by }), sponsor{by, g.env.Uptime() - age})
+	slices.SortStableFunc(all, func(a, b sponsor) int { return cmp.Compare(b.at, a.at) })
+	last := all[0].at
+	m.sponsors = slices.DeleteFunc(all[:min(len(all), maxSponsors)], func(s sponsor) bool { return s.at < last-together })
 }
 
 // placedIn is witnessedIn for a machine that is mobile or ephemeral, and so goes by places alone.

@@ -29,12 +29,15 @@ type register struct {
 // A machine is one slot of the register. The zero value is a vacant one.
 type machine struct {
 	history
-	// sponsors are the slots of the last machines to name it as their neighbour. They are stored too.
-	sponsors []uint32
+	// sponsors are the machines that were last near it. They are stored too.
+	sponsors []sponsor
 	depot    roster.Depot
 	term     roster.Term
-	// heardAt is the uptime of its last sign of life, and dueUntil that up to which its last roll call is recent enough for a vote.
-	heardAt, dueUntil time.Duration
+	// heardAt is the uptime of its last sign of life, askedAt that of the last call,
+	// and dueUntil that up to which its last roll call is recent enough for a vote.
+	heardAt, askedAt, dueUntil time.Duration
+	// wantsWitness says that it is silent, and a call for ephemeral machines alone has found nobody at its site.
+	wantsWitness bool
 }
 
 // A history is the part of a machine that is stored.
@@ -77,7 +80,7 @@ func (g *register) follow(head *trust.State) (hasTerms bool) {
 			*m = machine{history: history{occupant: entry.Occupant, identity: entry.Binding.Identity, standing: entry.Standing}}
 		}
 		if m.vacant() {
-			m.heardAt, m.dueUntil = never, never
+			m.heardAt, m.askedAt, m.dueUntil = never, never, never
 		} else if m.depot != entry.Depot {
 			m.located, m.silent, m.sponsors = false, 0, nil
 		}
@@ -93,14 +96,11 @@ func (g *register) follow(head *trust.State) (hasTerms bool) {
 	return hasTerms
 }
 
-// noteUpdates takes a machine's admission and its rotations as signs of life. Only a replica dates a block,
-// so that date is used just for the blocks that the signer has missed.
-func (g *register) noteUpdates(applied []trust.Applied, keptUp bool) {
+// noteUpdates takes a machine's admission and its rotations as signs of life, at their blocks' dates.
+// Only a replica dates a block. But one that gives an early date could as well have withheld the update.
+func (g *register) noteUpdates(applied []trust.Applied) {
 	for i := range applied {
-		var age time.Duration
-		if !keptUp {
-			age = max(0, g.now().Sub(time.UnixMilli(int64(applied[i].Header.Time))))
-		}
+		age := max(0, g.now().Sub(time.UnixMilli(int64(applied[i].Header.Time))))
 		for _, e := range applied[i].Effects {
 			if (e.Kind == trust.KindAdmit || e.Kind == trust.KindRotate) && e.New.Target().Ref().In(g.roster.Entry(e.New.Slot)) {
 				g.hear(e.New.Slot, min(age, roll.Seconds(math.MaxUint64)))
@@ -138,4 +138,16 @@ func (g *register) hear(slot uint32, age time.Duration) {
 		m.heardAt, m.unheard, m.silent = at, min(m.unheard, age), min(m.silent, age)
 		m.seen = max(1, uint64(max(0, g.now().Add(-age).Unix())))
 	}
+}
+
+// asked adds to the time for which a machine is unheard, after a call that began some time after the one before.
+// The first call that it misses adds nothing without a witness, who would have told of a later sign of life.
+func (m *machine) asked(c *call, between time.Duration, witnessed bool) {
+	if c.began <= m.askedAt {
+		return
+	}
+	if witnessed || m.askedAt > m.heardAt {
+		m.unheard = min(m.unheard+min(between, c.began-m.askedAt), max(0, c.began-m.heardAt))
+	}
+	m.askedAt = c.began
 }

@@ -57,15 +57,22 @@ func (r *rounds) groupOf(term roster.Term) group {
 	return group{roll.Pace(roll.Seconds(cmp.Or(uint64(term.Idle), r.policy))), term.Idle > 0}
 }
 
-// depotsOf returns the depots that have machines of a group, with their number.
-func (r *rounds) depotsOf(g group) map[roster.Depot]int {
-	depots := map[roster.Depot]int{}
+// depotsOf returns the depots that have machines of a group, with their number. A call seeks the lasting machines only of the whole ones.
+func (r *rounds) depotsOf(g group) (whole, ephemeral map[roster.Depot]int) {
+	whole, ephemeral = map[roster.Depot]int{}, map[roster.Depot]int{}
 	for _, m := range r.register.all {
-		if r.groupOf(m.term) == g {
-			depots[m.depot]++
+		if r.groupOf(m.term) == g && (!g.ephemeral || m.wantsWitness) {
+			whole[m.depot] = 0
 		}
 	}
-	return depots
+	for _, m := range r.register.all {
+		if _, is := whole[m.depot]; is {
+			whole[m.depot]++
+		} else if r.groupOf(m.term) == g {
+			ephemeral[m.depot]++
+		}
+	}
+	return whole, ephemeral
 }
 
 // review begins the rounds that are due, and returns the time until the next.
@@ -101,7 +108,7 @@ func (g group) compare(other group) int {
 }
 
 func (r *rounds) begin(g group, s *series) {
-	c, sending := r.caller.call(r.depotsOf(g), g.ephemeral)
+	c, sending := r.caller.call(r.depotsOf(g))
 	if !g.ephemeral && c.began >= r.nextPoll && r.caller.poll(c) {
 		r.nextPoll = c.began + pollGap*time.Duration(len(r.view.Head().Authority().ActiveIDs()))
 	}
@@ -109,12 +116,12 @@ func (r *rounds) begin(g group, s *series) {
 	r.view.Env.After(sending+g.wait(), func() {
 		// A signer that was held up, or could not read every answer, does not know who was silent.
 		if now := r.view.Env.Uptime(); c.missing > 0 || now-c.began > sending+2*g.wait() {
-			c.answered = false
-			clear(c.witnesses) // answers may still come
+			s.last = &call{began: c.began}
 		} else {
 			r.count(g, s.last, c)
+			s.last = &call{began: c.began, witnesses: c.witnesses, networks: networks{of: c.networks.of}}
 		}
-		s.open, s.last = false, &call{began: c.began, witnesses: maps.Clone(c.witnesses)}
+		s.open, c.witnesses, c.networks = false, map[place]bool{}, networks{} // answers may still come
 		r.closed()
 	})
 }
@@ -129,9 +136,10 @@ func (r *rounds) count(g group, earlier, c *call) {
 		if r.groupOf(m.term) != g {
 			continue
 		}
-		most := max(0, c.began-m.heardAt)
-		m.unheard, m.dueUntil = min(m.unheard+between, most), never
-		if r.register.witnessedIn(m, earlier, anchors) && r.register.witnessedIn(m, c, anchors) {
+		most, witnessed := max(0, c.began-m.heardAt), r.register.witnessedIn(m, c, anchors)
+		m.asked(c, between, witnessed)
+		m.wantsWitness = most > 0 && (m.wantsWitness || !witnessed && anchors[m.witnessedFrom(anchors)] > 0)
+		if m.dueUntil = never; witnessed && r.register.witnessedIn(m, earlier, anchors) {
 			m.silent, m.dueUntil = min(m.silent+between, most), now+g.spread()+2*g.wait()
 		}
 	}

@@ -30,11 +30,9 @@ func (w *Watch) Sighting(slot uint32) (s Sighting) {
 	if s.Unheard, s.Silent = m.unheard, m.silent; m.seen > 0 {
 		s.Seen = time.Unix(int64(m.seen), 0).UTC()
 	}
-	g := r.groupOf(m.term)
-	if series, look := r.groups[g], w.looked; series != nil && look != nil && look.answered && look.began > series.last.began {
+	if series, look := r.groups[r.groupOf(m.term)], w.looked; series != nil && look != nil && look.answered && look.began > series.last.began {
 		s.Unwitnessed = !w.register.witnessedIn(m, look, w.anchors)
-		s.Unheard = min(m.unheard+min(look.began-series.last.began, 2*g.pace), max(0, look.began-m.heardAt))
-	} else if series != nil && look != nil && m.unheard > 0 {
+	} else if series != nil && look != nil && m.askedAt > m.heardAt {
 		s.Unwitnessed = !w.register.witnessedIn(m, series.last, w.anchors)
 	}
 	return s
@@ -49,7 +47,7 @@ func (w *Watch) Look(done func(answered bool)) {
 	for _, m := range w.register.all {
 		depots[m.depot]++
 	}
-	c, sending := w.rounds.caller.call(depots, false)
+	c, sending := w.rounds.caller.call(depots, nil)
 	polled := w.rounds.caller.poll(c)
 	var finish func()
 	finish = func() {
@@ -60,6 +58,12 @@ func (w *Watch) Look(done func(answered bool)) {
 		waiting := w.looking
 		c.answered = c.answered && c.missing == 0 && polled
 		w.looking, w.looked, w.anchors = nil, c, w.rounds.anchors()
+		for _, m := range w.register.all {
+			g := w.rounds.groupOf(m.term)
+			if series := w.rounds.groups[g]; series != nil && c.answered {
+				m.asked(c, min(c.began-series.last.began, 2*g.pace), w.register.witnessedIn(m, c, w.anchors))
+			}
+		}
 		for _, done := range waiting {
 			done(c.answered)
 		}

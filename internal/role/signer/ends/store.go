@@ -49,12 +49,14 @@ func (h *history) Code(c *codec.Coder) {
 // A sponsorPage has the sponsors of the same slots as a page.
 type sponsorPage struct {
 	first    uint32
-	sponsors [][]uint32
+	sponsors [][]sponsor
 }
 
 func (p *sponsorPage) Code(c *codec.Coder) {
 	codec.Uint(c, &p.first)
-	codec.ListOf(c, &p.sponsors, pageSlots, func(c *codec.Coder, slots *[]uint32) { codec.ListOf(c, slots, maxSponsors, codec.Uint) })
+	codec.ListOf(c, &p.sponsors, pageSlots, func(c *codec.Coder, list *[]sponsor) {
+		codec.ListOf(c, list, maxSponsors, func(c *codec.Coder, s *sponsor) { codec.Uint(c, &s.slot) })
+	})
 }
 
 // An expiredRow is one depot of register.expired, rounded up.
