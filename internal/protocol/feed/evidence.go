@@ -164,6 +164,7 @@ func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
 	if p.Link.Backlog() <= maxUnread {
 		front = FrontOf(sc.Sight(), m)
 	}
+	sc.tellUnsure(p)
 	sc.send(p, wire.Encode(front))
 	sc.seekForChild(p, m.Wants)
 }

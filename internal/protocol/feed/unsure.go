@@ -5,17 +5,16 @@ import (
 	"meshlock/internal/protocol/wire"
 )
 
-// A depot whose machines all start at once is full of answers that are as old as the asker's own.
-// So a machine says whether it has heard from anyone since its start, and only then vouches to its depot.
+// Machines that start or wake together are full of answers that are as old as the asker's own.
+// So a machine says whether it has heard from anyone since, and only then vouches. It says so
+// with a summary or an echo, so that a stall costs nothing for the links that are idle.
 
 // SetUnsure says whether this machine has yet to hear what it missed.
 func (st *station) SetUnsure(unsure bool) {
-	if unsure != st.unsure {
-		st.unsure = unsure
+	was := st.unsure
+	if st.unsure = unsure; was && !unsure {
 		for _, p := range st.peers {
-			if p.Introduced {
-				st.tellUnsure(p)
-			}
+			st.tellUnsure(p)
 		}
 	}
 }
@@ -27,10 +26,11 @@ func (st *station) tellUnsure(p *peer) {
 	}
 }
 
-// Sure reports whether a link's other end is no machine of this depot that has just started or woken too.
+// Sure reports whether a link's other end is no machine that has just started or woken too.
+// Only a source sends its blocks unasked, so any other must also have nothing that this machine lacks.
 func (st *station) Sure(link node.Link) bool {
 	p := st.byLink[link]
-	return p != nil && (!p.isUnsure || st.crosses(p))
+	return p != nil && !p.isUnsure && (p.Follow != 0 || st.Level(link))
 }
 
 // Echo has the other end of a link send an empty wire.Front, which waits for no turn. It reports false if the link owes another.

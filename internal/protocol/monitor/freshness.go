@@ -17,7 +17,7 @@ const (
 	lagLeeway = 10 * time.Second
 	// The uptime may run fast by one part in drift, against the servers' clocks.
 	drift = 1000
-	// A lag that has lasted for steppedAfter, and that the wall clock denies, comes from a step of the servers' clocks.
+	// A lag that has not grown for steppedAfter, and that the wall clock does not confirm, comes from a step of the servers' clocks.
 	steppedAfter = 5 * time.Minute
 )
 
@@ -32,12 +32,14 @@ type Freshness struct {
 	table *neighbour.Table
 	// freshAt is the uptime of the last sign that the signers are at our head.
 	freshAt time.Duration
-	// The last head or beacon had date, came at heardAt, and was then older by lag than the quickest before it. timelyAt is when one last came within the leeway.
-	date              uint64
-	heardAt, timelyAt time.Duration
-	lag               time.Duration
-	beacon            *trust.Beacon
-	skew              time.Duration
+	// The last head or beacon had date, came at heardAt, and was then older by lag than the quickest before it.
+	date         uint64
+	heardAt, lag time.Duration
+	// The lag has stayed about steadyLag since steadyAt. clockAgreed says that the wall clock was right when news last came in time.
+	steadyAt, steadyLag time.Duration
+	clockAgreed         bool
+	beacon              *trust.Beacon
+	skew                time.Duration
 	// attestedStart is the time at an uptime of zero, going by the latest beacon.
 	attestedStart time.Time
 	// resting says that heads and beacons come only when the node asks for them, and so come late.
@@ -61,10 +63,13 @@ func (f *Freshness) hear(date uint64) {
 		between := time.UnixMilli(int64(date)).Sub(time.UnixMilli(int64(f.date)))
 		f.lag = max(0, f.lag+waited-waited/drift-between)
 	}
-	if f.date, f.heardAt = date, now; f.lag <= lagLeeway {
-		f.timelyAt = now
-	} else if now-f.timelyAt > steppedAfter && !f.Dated() {
-		f.lag, f.timelyAt = 0, now
+	switch f.date, f.heardAt = date, now; {
+	case f.lag <= lagLeeway:
+		f.steadyAt, f.steadyLag, f.clockAgreed = now, 0, !f.Dated()
+	case f.lag > f.steadyLag+lagLeeway:
+		f.steadyAt, f.steadyLag = now, f.lag
+	case now-f.steadyAt > steppedAfter && !(f.clockAgreed && f.Dated()):
+		f.lag = 0
 	}
 	f.freshAt = now - max(0, f.lag-lagLeeway)
 }

@@ -36,7 +36,7 @@ func TestP2AMachineIsStaleByHowFarItsHeadLagsWhateverItsClockSays(t *testing.T) 
 			}
 		}
 		f.world.Isolate(m.node)
-		for second := range 80 {
+		for second := range 800 {
 			if f.sealNow(); second%4 == 0 {
 				m.drip()
 			}
@@ -54,10 +54,11 @@ func TestP2AMachineIsStaleByHowFarItsHeadLagsWhateverItsClockSays(t *testing.T) 
 }
 
 func TestAStepOfTheServersClocksLeavesNoMachineStale(t *testing.T) {
-	for _, c := range []struct{ silence, step, within time.Duration }{
-		{0, -time.Hour, 0}, {0, time.Hour, 0}, {2 * time.Minute, -time.Minute, 6 * time.Minute},
+	for _, c := range []struct{ silence, step, within, skew time.Duration }{
+		{0, -time.Hour, 0, 0}, {0, time.Hour, 0, 0}, {2 * time.Minute, -time.Minute, 6 * time.Minute, 0}, {2 * time.Minute, -time.Minute, 6 * time.Minute, time.Hour},
 	} {
 		f := newFleet(t, 1, 1)
+		f.machines[0].node.Skew = c.skew
 		f.beacon(f.replica.Env().Now().Add(-c.step))
 		f.world.Run(c.silence)
 		for waited := time.Duration(0); waited <= c.within; waited += 10 * time.Second {
@@ -65,7 +66,7 @@ func TestAStepOfTheServersClocksLeavesNoMachineStale(t *testing.T) {
 			f.world.Run(9 * time.Second)
 		}
 		if f.machines[0].Status().Stale {
-			t.Errorf("it is stale %v after a step of %v", c.within, c.step)
+			t.Errorf("with a skew of %v it is stale %v after a step of %v", c.skew, c.within, c.step)
 		}
 	}
 }

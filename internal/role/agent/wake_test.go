@@ -118,6 +118,36 @@ func TestMA4AMachineAsksAfterAnySleepOfThreeQuartersOfASecond(t *testing.T) {
 	}
 }
 
+// drowsy-2. The machine's source is in another depot, and sleeps with it.
+func TestMA4SleepersOfTwoDepotsDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f := newFleet(t, seed, 4)
+		m, thief := f.enrol(0, "solo", 1)[0], f.enrol(0, "south", 1)[0]
+		f.awaitHead(f.machines...)
+		f.world.Run(10 * time.Second)
+		type pair struct{ from, to *sim.Node }
+		redialled := map[pair]bool{}
+		f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+			if _, introduces := message.(*wire.Introduce); introduces {
+				redialled[pair{from, to}] = true
+			}
+			_, blocks := message.(*wire.Blocks)
+			return to == thief.node && from == m.node && !blocks || to != thief.node && (from != f.replica || redialled[pair{to, from}])
+		}
+		sleepers := append(f.machines[:4:4], m)
+		for _, s := range sleepers {
+			s.node.Pause()
+		}
+		f.commit(f.net.Revoke(0, thief.keys))
+		f.world.Run(2 * time.Second)
+		for _, s := range sleepers {
+			s.node.Resume()
+		}
+		f.mute(thief, m)
+	}
+}
+
 func TestAHostThatKeepsStallingKeepsItsPeersAndLinksAndLetsNewPeersIn(t *testing.T) {
 	f := newFleet(t, 1, 6)
 	m, live := f.machines[5], f.machines[4]
