@@ -21,6 +21,8 @@ type roaming struct {
 	// address is where the machine was at the last look, and has been since an uptime. If the host has had no network since lostAt, only last is set.
 	address, last netip.AddrPort
 	since, lostAt time.Duration
+	// former is an address from which it has moved, while the host still has that.
+	former netip.Addr
 	// parted says that the peers were removed for the present outage, and peers lists them.
 	parted bool
 	peers  []roster.Host
@@ -90,12 +92,13 @@ func (r *roaming) look() {
 		if r.lostAt > 0 && (mobile || now-r.lostAt >= shortestOutage) {
 			r.part()
 		}
-	case r.address != was:
+	case r.address != was, r.former.IsValid() && !a.moving.usable(r.former).IsValid():
 		a.relay.Relocate(r.address)
 		if r.address != r.last {
-			r.since = now
+			r.since, r.former = now, r.last.Addr()
 		}
-		if left := r.last; r.parted || left.IsValid() && left != r.address && (mobile || !a.moving.usable(left.Addr()).IsValid()) {
+		if r.parted || r.former.IsValid() && (mobile || !a.moving.usable(r.former).IsValid()) {
+			r.former = netip.Addr{}
 			r.rejoin()
 		} else if r.lostAt > 0 {
 			a.relay.Moved() // its dials have failed meanwhile
