@@ -2,6 +2,7 @@ package circuit
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -11,7 +12,8 @@ import (
 )
 
 // PerDepot is how many of a depot's relays every door and mobile machine links to, and a call tries one by one.
-const PerDepot = 3
+// A root links to the first PerRoot, and any other relay passes the depot's rings to one of the first PerDepot.
+const PerDepot, PerRoot = 3, 6
 
 // serves reports whether a relay is still a member, and not suspended.
 func serves(head *trust.Sight, r trust.Relay) bool {
@@ -22,24 +24,34 @@ func serves(head *trust.Sight, r trust.Relay) bool {
 // They carry no calls, but a site that reaches only relays must still hear of their resumption from them.
 // The order is by a hash of both, so depots spread evenly and a change of one relay moves few of them.
 func Ranked(head *trust.Sight, depot roster.Depot) []trust.Relay {
-	relays := slices.DeleteFunc(slices.Clone(head.Settings().Relays), func(r trust.Relay) bool { return head.Gone(r.Machine) })
-	scores := make(map[uint32]trust.Hash, len(relays))
-	for i, r := range relays {
-		relays[i] = located(head, r)
-		scores[r.Machine.Slot] = trust.HashOf("relay rank", codec.Func(func(c *codec.Coder) {
+	type scored struct {
+		relay     *trust.Relay
+		suspended uint8
+		score     trust.Hash
+	}
+	named := head.Settings().Relays
+	order := make([]scored, 0, len(named))
+	for i := range named {
+		r := &named[i]
+		if head.Gone(r.Machine) {
+			continue
+		}
+		next := scored{relay: r, score: trust.HashOf("relay rank", codec.Func(func(c *codec.Coder) {
 			codec.Uint(c, &depot)
 			r.Machine.Code(c)
-		}))
-	}
-	slices.SortFunc(relays, func(a, b trust.Relay) int {
-		if serves(head, a) && !serves(head, b) {
-			return -1
-		} else if serves(head, b) && !serves(head, a) {
-			return 1
+		}))}
+		if head.Standing(r.Machine.Slot).Suspended() {
+			next.suspended = 1
 		}
-		first, second := scores[a.Machine.Slot], scores[b.Machine.Slot]
-		return bytes.Compare(first[:], second[:])
+		order = append(order, next)
+	}
+	slices.SortFunc(order, func(a, b scored) int {
+		return cmp.Or(cmp.Compare(a.suspended, b.suspended), bytes.Compare(a.score[:], b.score[:]))
 	})
+	relays := make([]trust.Relay, len(order))
+	for i, next := range order {
+		relays[i] = located(head, *next.relay)
+	}
 	return relays
 }
 
@@ -52,7 +64,7 @@ func From(ranked []trust.Relay, caller uint32) []trust.Relay {
 // located adds the relay's ports at its roster address, after those that the log names. The relay may have moved since,
 // and a machine behind the same NAT may not reach the public address. Whoever answers must prove the relay's key.
 func located(head *trust.Sight, relay trust.Relay) trust.Relay {
-	return alsoAt(relay, head.Entry(relay.Machine.Slot).Address.Addr())
+	return alsoAt(relay, head.Location(relay.Machine.Slot).Address.Addr())
 }
 
 func alsoAt(relay trust.Relay, ip netip.Addr) trust.Relay {

@@ -87,7 +87,7 @@ func (x *Exchange) allowance(callee uint32) time.Duration {
 func (x *Exchange) answerTime(callee uint32, trips time.Duration) time.Duration {
 	wait := longestAnswer
 	doors := x.doorsOf(x.depotOf(callee))
-	if link := x.doors.mobile[callee]; link != nil {
+	if link := x.mobile[callee]; link != nil {
 		doors = []door{{link: link}}
 	}
 	for _, d := range doors {

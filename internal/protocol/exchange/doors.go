@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -11,14 +12,17 @@ import (
 
 // indexLife is how long a doorIndex is used, so that no call costs a walk over every standing link.
 // One of many links lasts lifePerLink for each, which keeps the walks to a small share of the relay's time.
-const indexLife, lifePerLink = 100 * time.Millisecond, 50 * time.Microsecond
+const indexLife, lifePerLink = 100 * time.Millisecond, 250 * time.Microsecond
+
+// A link that has left a ring unacknowledged is tried again after owedLife, unless it has closed.
+const owedLife = time.Minute
 
 // A doorIndex holds the standing links that machines keep to the relay, by the depot that the roster gives each.
 // A door claims nothing, so it can neither attract another depot's calls nor keep a call from the other doors.
 type doorIndex struct {
 	byDepot map[roster.Depot][]door
-	// mobile has the links of mobile machines, which are nobody else's way in.
-	mobile map[uint32]node.Link
+	// relays has those of the other relays, which are also doors of their own depots.
+	relays map[uint32]node.Link
 	until  time.Duration
 	// owed has, for a link that has been rung, when it was first rung after its last word.
 	owed map[node.Link]time.Duration
@@ -33,33 +37,44 @@ type door struct {
 
 func (x *Exchange) doorsOf(depot roster.Depot) []door {
 	if now := x.env.Uptime(); now >= x.doors.until {
-		owed, dependants, doors := x.doors.owed, x.cfg.Feed.Dependants(), x.cfg.Doors()
+		owed, dependants, doors := x.doors.owed, x.cfg.Feed.SettledDependants(), x.cfg.Doors()
 		life := max(indexLife, time.Duration(len(dependants)+len(doors))*lifePerLink)
-		x.doors = doorIndex{map[roster.Depot][]door{}, make(map[uint32]node.Link, len(x.doors.mobile)), now + life, map[node.Link]time.Duration{}}
-		x.index(dependants, true, owed)
-		x.index(doors, false, owed)
+		x.doors = doorIndex{map[roster.Depot][]door{}, map[uint32]node.Link{}, now + life, owed}
+		for _, relay := range x.cfg.Feed.Sight().Settings().Relays {
+			x.doors.relays[relay.Machine.Slot] = nil
+		}
+		x.index(dependants, true)
+		x.index(doors, false)
+		maps.DeleteFunc(owed, func(link node.Link, since time.Duration) bool {
+			return x.heardSince(link, since) || now-since > owedLife
+		})
 	}
 	return x.doors.byDepot[depot]
 }
 
-func (x *Exchange) index(links []node.Link, root bool, owed map[node.Link]time.Duration) {
+func (x *Exchange) index(links []node.Link, root bool) {
 	for _, link := range links {
-		if since, owes := owed[link]; owes {
-			x.doors.owed[link] = since
-		}
-		if slot, proved := access.Member(link); proved && x.cfg.Feed.Roams(link) {
-			x.doors.mobile[slot] = link
-		} else if proved {
+		if slot, proved := access.Member(link); proved {
 			home := x.cfg.Feed.Sight().Location(slot).Depot
 			x.doors.byDepot[home] = append(x.doors.byDepot[home], door{slot, link, root})
+			if other, relays := x.doors.relays[slot]; relays && (other == nil || link.Silence() < other.Silence()) {
+				x.doors.relays[slot] = link
+			}
 		}
+	}
+}
+
+// Roaming gives the link of the mobile machine in a slot, or nil once that has closed.
+func (x *Exchange) Roaming(slot uint32, link node.Link) {
+	if x.mobile[slot] = link; link == nil {
+		delete(x.mobile, slot)
 	}
 }
 
 // doorsTo returns the doors of a callee's depot that no denial names, and the callee's own link if it is mobile.
 func (x *Exchange) doorsTo(callee uint32) []door {
 	doors := those(x.doorsOf(x.depotOf(callee)), func(d door) bool { return !x.cfg.Feed.Blocklist().BlocksSlot(d.slot) })
-	if link := x.doors.mobile[callee]; link != nil {
+	if link := x.mobile[callee]; link != nil {
 		doors = append(doors, door{slot: callee, link: link})
 	}
 	return doors
@@ -69,7 +84,7 @@ func (x *Exchange) doorsTo(callee uint32) []door {
 // or else one door. The roots share the rings, since they also have the tree, and the other doors do while no root answers.
 func (x *Exchange) firstDoors(callee uint32) (doors []door, signed bool) {
 	all, wait := x.doorsTo(callee), x.answerTime(callee, 1)+x.allowance(callee)
-	live := those(all, func(d door) bool { return !x.owesWord(d.link, wait) })
+	live := x.speaking(all, wait)
 	if own := those(live, func(d door) bool { return d.slot == callee }); len(own) > 0 {
 		return own, false
 	}
@@ -101,8 +116,10 @@ func (x *Exchange) expectWord(link node.Link) {
 	}
 }
 
-// owesWord reports whether a link has left a ring unacknowledged for some time.
-func (x *Exchange) owesWord(link node.Link, wait time.Duration) bool {
-	since, owes := x.doors.owed[link]
-	return owes && x.env.Uptime()-since >= wait && !x.heardSince(link, since)
+// speaking leaves out the doors that have left a ring unacknowledged for some time.
+func (x *Exchange) speaking(doors []door, wait time.Duration) []door {
+	return those(doors, func(d door) bool {
+		since, owes := x.doors.owed[d.link]
+		return !owes || x.env.Uptime()-since < wait || x.heardSince(d.link, since)
+	})
 }

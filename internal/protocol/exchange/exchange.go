@@ -13,6 +13,7 @@
 //	forwarder.go  what the sockets hand over
 //	rings.go      how often to ring
 //	doors.go      where to ring
+//	onward.go     rings that go by way of another relay
 //	depots.go     how long to wait for an answer
 package exchange
 
@@ -99,6 +100,7 @@ type Exchange struct {
 	unjudged              map[netip.Addr]int
 	strays                *rate.Limiter
 	doors                 doorIndex
+	mobile                map[uint32]node.Link // by slot; these are nobody else's way in
 	totals                lane.Totals
 	calls, callsOverLimit uint64
 	opened                uint64
@@ -128,7 +130,8 @@ type caller struct {
 // New returns an Exchange. The machine must call Rejudge and Review after each head and each denial.
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{},
-		callers: map[uint32]*caller{}, depots: map[roster.Depot]depotRecord{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst)}
+		callers: map[uint32]*caller{}, depots: map[roster.Depot]depotRecord{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst),
+		intake: intake{size: 1}, doors: doorIndex{owed: map[node.Link]time.Duration{}}, mobile: map[uint32]node.Link{}}
 }
 
 // Status describes a relay's work.

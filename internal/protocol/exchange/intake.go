@@ -8,14 +8,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
 )
 
 const (
-	// batchTime is about how long one batch of requests may take, and so hold up a denial.
-	batchTime = 4 * time.Millisecond
+	// One batch of requests may take the loop about batchTime, and so hold up a denial. It has maxBatch at most.
+	batchTime, maxBatch = 4 * time.Millisecond, 128
 	// leastShare is the fewest that are worth a processor of their own.
 	leastShare = 4
 	// A caller's request is dropped unopened once it has waited for longestUnopened, or if maxUnopened newer ones wait. Its caller has turned to another relay.
@@ -28,7 +27,14 @@ const (
 type intake struct {
 	answers, calls, repeats []*sealedRequest
 	opening                 bool
-	batcher                 circuit.Batcher
+	// size is that of the next batch. It must not depend on how long a batch waits for a busy loop, or a relay would open fewer the more have come.
+	size int
+}
+
+// resize follows a batch, and the loop's time for it.
+func (in *intake) resize(batch int, took time.Duration) {
+	fits := int(time.Duration(batch) * batchTime / max(took, time.Microsecond))
+	in.size = max(1, min(max(in.size, 2*batch), fits, maxBatch))
 }
 
 func (in *intake) waiting() int { return len(in.answers) + len(in.calls) + len(in.repeats) }
@@ -60,7 +66,7 @@ func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 		queue = &in.repeats
 	}
 	*queue = append((*queue)[max(0, len(*queue)+1-maxUnopened):], r)
-	if tag == 0 && in.waiting() > in.batcher.Size(batchTime) && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
+	if tag == 0 && in.waiting() > in.size && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
 		x.sendBy(by, [][]byte{greeting.Receipt(datagram)})
 	}
 	x.openSome()
@@ -81,25 +87,26 @@ func (x *Exchange) openSome() {
 		return
 	}
 	var batch []*sealedRequest
-	for size := in.batcher.Size(batchTime); len(batch) < size && in.waiting() > 0; {
+	for len(batch) < in.size && in.waiting() > 0 {
 		if r := in.next(); x.worthOpening(r) {
 			batch = append(batch, r)
 		}
 	}
 	if len(batch) == 0 {
-		*in = intake{batcher: in.batcher}
+		*in = intake{size: in.size}
 		return
 	}
-	opener, began := x.opener, x.env.Uptime()
+	opener := x.opener
 	in.opening = true
-	x.opened += uint64(len(batch))
 	x.env.Apart(func() { openAll(opener, batch) }, func() {
+		began := x.env.Uptime()
+		x.opened += uint64(len(batch))
 		for _, r := range batch {
 			if !x.take(r) {
 				r.strays.ReserveN(x.clock(), 1)
 			}
 		}
-		in.batcher.Note(len(batch), x.env.Uptime()-began)
+		in.resize(len(batch), x.env.Uptime()-began)
 		in.opening = false
 		x.openSome()
 	})

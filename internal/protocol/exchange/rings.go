@@ -36,6 +36,9 @@ func (x *Exchange) ring(ring wire.Ringer) *sentRing {
 		return r // it may be newer than the head, so the repeat tries again
 	}
 	doors, signed := x.firstDoors(callee)
+	if len(doors) == 0 {
+		doors, signed = x.oneOf(x.relaysTo(callee)), false
+	}
 	if r.links = r.send(doors, signed); len(r.links) == 0 && !x.atHome(callee) {
 		return nil
 	}
@@ -61,7 +64,7 @@ func (r *sentRing) repeat() {
 		}
 	}
 	r.at = x.env.Uptime()
-	r.send(doors, true)
+	r.send(append(doors, x.relaysTo(callee)...), true)
 }
 
 // tryNewDoors sends the ring on the links that a depot has made since it fell silent, as it does after a change of line.
@@ -98,13 +101,18 @@ func (r *sentRing) send(doors []door, signed bool) (links []node.Link) {
 	if x.atHome(r.ring.Route().Callee) {
 		x.cfg.Rung(message)
 	}
-	frame := wire.Encode(message)
+	links = x.sendTo(doors, message)
+	r.tried = append(r.tried, links...)
+	return links
+}
+
+func (x *Exchange) sendTo(doors []door, ring wire.Message) (links []node.Link) {
+	frame := wire.Encode(ring)
 	for _, d := range doors {
 		x.expectWord(d.link)
 		d.link.Send(frame)
 		links = append(links, d.link)
 	}
-	r.tried = append(r.tried, links...)
 	return links
 }
 

@@ -30,6 +30,7 @@ type guests struct {
 
 type guest struct {
 	link    node.Link
+	slot    uint32
 	address netip.AddrPort
 	// knocking is set while the relay finds out whether it is dialable.
 	knocking, dialable bool
@@ -53,65 +54,70 @@ func (s *guests) pulsed(link node.Link, pulse *wire.Pulse) bool {
 	if g != nil && g.link != link {
 		s.feed.Detach(g.link)
 		g.link.Close()
+		s.closed(g.link)
 	}
 	if g == nil || g.link != link {
-		g = &guest{link: link, address: pulse.Address}
+		g = &guest{link: link, slot: slot, address: pulse.Address}
 		s.byKey[link.Peer()] = g
-		s.knock(g, slot)
+		s.knock(g)
 	}
 	if pulse.Gait != wire.Asking {
 		s.feed.ServeMobile(link, pulse.Gait == wire.Resting)
+		s.tell(slot, link)
 	}
-	s.answer(g, slot)
+	s.answer(g)
 	return true
 }
 
 // knock tries only the host that is asking. One that asks from another address is behind NAT.
-func (s *guests) knock(g *guest, slot uint32) {
+func (s *guests) knock(g *guest) {
 	if g.knocking = g.address.Addr() == lineOf(g.link) && trust.CheckAddress(g.address) == nil; g.knocking {
 		s.env.Knock(g.address.String(), func(listening bool) {
 			g.knocking, g.dialable = false, listening
-			s.answer(g, slot)
+			s.answer(g)
 		})
 	}
 }
 
-func (s *guests) answer(g *guest, slot uint32) {
-	node.Send(g.link, &wire.Bearings{Pending: g.knocking, Dialable: g.dialable, Mates: s.matesOf(g, s.feed.Sight().Location(slot).Depot)})
+func (s *guests) answer(g *guest) {
+	node.Send(g.link, &wire.Bearings{Pending: g.knocking, Dialable: g.dialable, Mates: s.matesOf(g)})
 }
 
 // matesOf returns some of the depot's other machines on a guest's line.
-func (s *guests) matesOf(g *guest, depot roster.Depot) []netip.AddrPort {
-	mates := s.lines()[line{depot, lineOf(g.link)}]
+func (s *guests) matesOf(g *guest) []netip.AddrPort {
+	mates := s.lines()[s.lineOf(g)]
 	mates = slices.DeleteFunc(slices.Clone(mates[:min(len(mates), wire.MaxNearMates+1)]), func(mate netip.AddrPort) bool { return mate == g.address })
 	return mates[:min(len(mates), wire.MaxNearMates)]
 }
 
+func (s *guests) lineOf(g *guest) line {
+	return line{s.feed.Sight().Location(g.slot).Depot, lineOf(g.link)}
+}
+
+// lines passes over a link that has been silent for longer than any that is alive.
 func (s *guests) lines() map[line][]netip.AddrPort {
 	if now := s.env.Uptime(); now >= s.until {
-		links := slices.Concat(s.feed.Dependants(), s.served)
-		s.byLine, s.until = map[line][]netip.AddrPort{}, now+max(hedge, time.Duration(len(links))*viewLifePerLink)
-		for _, link := range links {
-			s.note(link)
+		s.byLine, s.until = make(map[line][]netip.AddrPort, len(s.byKey)), now+max(hedge, time.Duration(len(s.byKey))*viewLifePerLink)
+		for _, g := range s.byKey {
+			if g.link.Silence() <= doorQuiet+pingTime && trust.CheckAddress(g.address) == nil {
+				at := s.lineOf(g)
+				i, _ := slices.BinarySearchFunc(s.byLine[at], g.address, netip.AddrPort.Compare)
+				s.byLine[at] = slices.Insert(s.byLine[at], i, g.address)
+			}
 		}
 	}
 	return s.byLine
 }
 
-// note passes over a link that has been silent for longer than any that is alive.
-func (s *guests) note(link node.Link) {
-	slot, member := access.Member(link)
-	if !member || link.Silence() > doorQuiet+pingTime {
-		return
-	}
-	if g := s.byKey[link.Peer()]; g != nil && g.link == link && trust.CheckAddress(g.address) == nil {
-		at := line{s.feed.Sight().Location(slot).Depot, lineOf(link)}
-		s.byLine[at] = append(s.byLine[at], g.address)
-	}
-}
-
 func (s *guests) closed(link node.Link) {
 	if g := s.byKey[link.Peer()]; g != nil && g.link == link {
 		delete(s.byKey, link.Peer())
+		s.tell(g.slot, nil)
+	}
+}
+
+func (s *guests) tell(slot uint32, link node.Link) {
+	if s.config.Roaming != nil {
+		s.config.Roaming(slot, link)
 	}
 }

@@ -48,11 +48,13 @@ func (r *Relay) call() {
 // does not show which machine of a host made it, so all of a host's are listed if one is missing.
 func (r *Relay) unlinked(slots []uint32) []netip.AddrPort {
 	host := func(address netip.AddrPort) netip.Addr { return address.Addr().Unmap().WithZone("") }
-	links := map[netip.Addr]int{}
-	for _, link := range r.feed.Dependants() {
+	links, all := map[netip.Addr]int{}, r.addresses(slots)
+	if len(all) == 0 {
+		return nil
+	}
+	for _, link := range r.feed.SettledDependants() {
 		links[host(link.Remote())]++
 	}
-	all := r.addresses(slots)
 	for _, address := range all {
 		links[host(address)]--
 	}

@@ -74,11 +74,17 @@ func (d *doors) review() {
 	d.forget()
 	d.gather(relays)
 	root := d.head && (d.config.Direct || d.chart.rank < smallDepot || d.reached(d.headSince+detourTime))
+	spares, passesRings := circuit.PerRoot, d.passesRings()
+	if passesRings {
+		spares = math.MaxInt
+	}
 	switch {
 	case relays && (root || d.leads() || d.deputed()):
-		d.linked = d.keepRelays(d.rankedRelays(), math.MaxInt, spare)
+		d.linked = d.keepRelays(d.rankedRelays(), spares, spare)
 		lower, listed := d.place()
 		d.watchRelays(listed && lower == 0)
+	case passesRings:
+		d.linked = d.keepRelays(d.rankedRelays(), math.MaxInt, quiet) && d.onDuty()
 	case d.head && !relays:
 		d.linked = d.list != nil
 	case !relays && d.list == nil || !d.onDuty():
@@ -135,7 +141,7 @@ func (d *doors) gather(relays bool) {
 	if d.head && !d.config.Direct {
 		// A child that was left with a short list would never hear that it may stop trying.
 		wanted = relays || d.reach == DialsOutOnly && len(d.far(true)) > 0 || len(d.told) > 0
-		list.ShutIn = d.shutIn() && d.count(func(t *tie) bool { return (t.relays || t.replica()) && !t.untouched() }) == 0
+		list.ShutIn = d.shutIn() && d.count(func(t *tie) bool { return (t.relays || t.replica()) && !t.untouched() && !t.held() }) == 0
 	}
 	for _, t := range d.ties {
 		if t.doors != nil && t.wanted && t.live() {

@@ -62,6 +62,10 @@ type Config struct {
 	Hint func(from netip.AddrPort, probe *wire.HintProbe)
 	// Rung, if set, gets word of a call that waits for this machine at a relay.
 	Rung func(wire.Ringer)
+	// Onward, if set, gets the rings that another relay has passed to this one.
+	Onward func(wire.Message)
+	// Roaming, if set, gets the link that a mobile machine keeps to this one, and nil once that has closed.
+	Roaming func(slot uint32, link node.Link)
 	// Spares, if set, says whether there is time to check the signature of a ring that has come past the tree.
 	Spares func() bool
 	// Heard, if set, follows each message on a link that the relay has dialled.
@@ -98,7 +102,8 @@ type Relay struct {
 	survey     *survey // nil unless it has just started or woken
 
 	// served are the links that doors of other depots keep to this machine.
-	served []node.Link
+	served   []node.Link
+	servedTo map[trust.PublicKey]node.Link
 
 	// head is set while the machine has no two links up into its depot.
 	head      bool
@@ -125,7 +130,7 @@ const (
 
 // Start begins to keep a machine's links. It takes the node's probes.
 func Start(env node.Env, f *feed.Feed, config Config) *Relay {
-	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot)}, env.Uptime()
+	r, now := &Relay{config: config, depot: trust.DepotOf(config.Depot), servedTo: map[trust.PublicKey]node.Link{}}, env.Uptime()
 	r.search = search{relay: r, budget: newBudget()}
 	r.Links = Links{env: env, feed: f, owner: r, hostHas: config.HostHas, failures: map[string]failure{}, resolved: map[string]netip.AddrPort{}, searchBegan: now, started: now}
 	r.chart, r.placing = chart{env: env, feed: f, slot: config.Slot, depot: r.depot}, placing{Relay: r, since: now}
@@ -160,6 +165,7 @@ func (r *Relay) Stop() {
 		link.Close()
 	}
 	r.served = nil
+	clear(r.servedTo)
 }
 
 // Leave is Stop for a machine that will hear no more. Those that depend on it are hung up on, once they have its last head.

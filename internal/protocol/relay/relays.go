@@ -9,20 +9,30 @@ import (
 )
 
 // This file keeps the links that doors and signers have to the relays that the log names.
-// A depot behind NAT can be called only while it has one. A caller may reach just one relay, so a root has a spare to each.
+// A depot behind NAT can be called only while it has one.
 
 func (r *Relay) rankedRelays() []trust.Relay { return circuit.Ranked(r.feed.Sight(), r.depot) }
+
+// passesRings reports whether the machine is one of more relays than a root links to. Each then keeps a link to every other,
+// on which it gets the rings for its depots.
+func (r *Relay) passesRings() bool {
+	_, named := circuit.Named(r.feed.Sight(), r.config.Slot)
+	return named && len(r.feed.Sight().Settings().Relays) > circuit.PerRoot
+}
 
 // keepRelays keeps a link to the first n relays that answer, at any one of the addresses of each. It follows no more than one.
 // It reports whether any relay can ring this node.
 func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
-	maxRest := crowdedHedge
-	switch hasRelay := l.count(func(t *tie) bool { return t.relays && t.live() }) > 0; {
+	maxRest, hasRelay := crowdedHedge, l.count(func(t *tie) bool { return t.relays && t.live() }) > 0
+	switch {
 	case as != quiet && !hasRelay:
 		maxRest = orphanRest // nobody may be able to call the depot meanwhile
 	case as == quiet && hasRelay:
 		maxRest = longRest
 	}
+	// While all its links are silent, one dial at a time shows whether they are lost or the relays slow.
+	inDoubt := !hasRelay && l.count((*tie).held) > 0
+	awaited := func(t *tie) bool { return t.relays && !t.answered && !l.reached(t.overdue()+l.slack) }
 	linked, pending := 0, 0
 	for _, relay := range relays {
 		slot := relay.Machine.Slot
@@ -30,20 +40,29 @@ func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 			linked++
 			continue
 		}
+		if linked >= n {
+			break
+		}
 		// A worse relay is kept until a better one has answered.
-		if linked >= n || linked+pending >= n && l.count(func(t *tie) bool { return t.relays && t.slot == slot }) == 0 {
+		i := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.slot == slot && t.health != suspect })
+		if i >= 0 && l.ties[i].held() || i < 0 && (linked+pending >= n || inDoubt && l.count(awaited) > 0) {
 			continue
 		}
 		var list []candidate
 		for _, address := range relay.Places() {
 			list = append(list, candidate{address: address, beat: restingBeat, relays: true, slot: slot})
 		}
+		if i >= 0 && l.ties[i].live() { // any address will do
+			if at := slices.IndexFunc(list, func(c candidate) bool { return c.address == l.ties[i].address }); at >= 0 {
+				list = list[at:]
+			}
+		}
 		if as == followed && linked > 0 {
 			as = spare
 		}
 		if live, dialling := l.keep(list, 1, as, maxRest); len(live) > 0 {
 			linked++
-		} else if dialling {
+		} else if dialling && l.failures[list[0].address].count == 0 { // or a site that blocks most relays would never get to the last
 			pending++
 		}
 	}
@@ -73,7 +92,7 @@ func (r *Relay) shutIn() bool {
 
 // watchRelay asks one relay for a sign of life whenever that has been silent for some time. It returns that link, or nil.
 func (l *Links) watchRelay(limit time.Duration) *tie {
-	first := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.answered })
+	first := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.live() })
 	if first < 0 {
 		return nil
 	}
@@ -87,29 +106,32 @@ func (l *Links) watchRelay(limit time.Duration) *tie {
 // its line, or its NAT may have restarted. That ends every link that leaves the depot, without a word.
 func (l *Links) testRelays() {
 	for _, t := range l.ties {
-		if t.relays {
-			t.test()
+		if !t.relays || t.testedAt > t.heard() {
+			continue
+		}
+		if t.challenge(); t.owes() || t.health == late {
+			t.testedAt = l.env.Uptime()
+			l.reached(t.testDue())
 		}
 	}
 }
 
-// test pings a link, and knocks at its address meanwhile. If the knock gets through well before any
-// answer, the line is not merely full, and so the link gets no time to speak again.
-// A mobile machine's links end together, so word on another shows that this relay is only slow, which a new dial would make worse.
-func (t *tie) test() {
-	l, began := t.links, t.links.env.Uptime()
-	t.ping()
-	owed := func() bool { return t.pingedAt > t.heard() && slices.Contains(l.ties, t) }
-	if !owed() {
-		return
-	}
-	t.testedAt = began
-	l.env.Knock(t.address, func(listening bool) {
-		l.env.After(moment+2*(l.env.Uptime()-began)+l.slack, func() {
-			wayStands := t.roams && l.count(func(other *tie) bool { return other.roams && other.answered && other.heard() > t.pingedAt }) > 0
-			if listening && owed() && t.heard() < began && !wayStands {
-				t.Closed(t.link, nil)
-			}
-		})
-	})
+func (t *tie) testDue() time.Duration {
+	return t.testedAt + moment + 2*t.link.RoundTrip() + t.links.slack + t.grace()
+}
+
+// toRelay reports whether a link has answered, and leads to a relay that is no parent.
+func (t *tie) toRelay() bool { return t.relays && t.answered && t.below == 0 }
+
+// held reports whether such a link is silent. It is kept for a while, wanted or not, since thousands would dial a slow relay again.
+func (t *tie) held() bool { return t.toRelay() && !t.live() }
+
+// seemsLost reports whether a link has failed its test, or has been silent for long. A node's links to the relays end
+// together, so a word on another that is as old shows that this relay is only slow, or is down.
+func (t *tie) seemsLost() bool {
+	l, asked := t.links, max(t.pingedAt, t.heard())
+	wayStands := l.count(func(other *tie) bool {
+		return other.relays && other.answered && other.since < asked && other.heard() > asked
+	}) > 0
+	return t.testedAt > t.heard() && !wayStands && l.reached(t.testDue()) || t.health == late && l.reached(t.deadline()+longRest)
 }

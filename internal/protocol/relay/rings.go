@@ -48,7 +48,7 @@ func (s *rings) review() {
 	if len(s.feed.Sight().Settings().Relays) == 0 {
 		return
 	}
-	dependants := s.feed.Dependants()
+	dependants := s.feed.SettledDependants()
 	maps.DeleteFunc(s.parents, func(link node.Link, _ bool) bool { return !slices.Contains(dependants, link) || !s.isChild(link) })
 	parent := sync.OnceValue(func() bool { return slices.ContainsFunc(dependants, s.isChild) }) // a relay has thousands
 	for _, t := range s.ties {
@@ -73,7 +73,7 @@ func (r *Relay) FromBelow(link node.Link, message wire.Message) bool {
 	case *wire.DoorsBelow:
 		r.doors.reported(link, m)
 	case *wire.RingReport:
-		if len(r.feed.Sight().Settings().Relays) > 0 && slices.Contains(r.feed.Dependants(), link) { // only then does a review forget it
+		if len(r.feed.Sight().Settings().Relays) > 0 && slices.Contains(r.feed.SettledDependants(), link) { // only then does a review forget it
 			r.rings.parents[link] = m.Parent
 		}
 	case wire.Ringer:
@@ -111,11 +111,19 @@ func (s *rings) rung(from *tie, message wire.Message) {
 		from.rings = rate.NewLimiter(ringRate, ringBurst)
 	}
 	if _, member := access.Member(from.link); member && s.allows(from.rings) {
-		s.take(message, from.below == 0)
+		if s.take(message, from.below == 0); s.config.Onward != nil && s.passesRings() && s.isRelay(from.link) {
+			s.config.Onward(message)
+		}
 		if from.below == 0 {
 			node.Send(from.link, new(wire.RingTaken))
 		}
 	}
+}
+
+func (s *rings) isRelay(link node.Link) bool {
+	slot, _ := access.Member(link)
+	_, named := circuit.Named(s.feed.Sight(), slot)
+	return named
 }
 
 // Ring takes a ring, signed or not, that enters the depot at this machine.

@@ -23,7 +23,10 @@ func (r *Relay) Closed(link node.Link) {
 }
 
 func (r *Relay) unserve(link node.Link) {
-	r.served = slices.DeleteFunc(r.served, func(other node.Link) bool { return other == link })
+	if r.servedTo[link.Peer()] == link {
+		delete(r.servedTo, link.Peer())
+		r.served = slices.DeleteFunc(r.served, func(other node.Link) bool { return other == link })
+	}
 }
 
 // serveDoor gives a sign of life. A machine has one such link, so its new one replaces any that it has lost without a word.
@@ -31,12 +34,12 @@ func (r *Relay) serveDoor(link node.Link) bool {
 	if _, member := access.Member(link); !member || r.mobility.quiet() {
 		return false
 	}
-	if !slices.Contains(r.served, link) {
-		if i := slices.IndexFunc(r.served, func(other node.Link) bool { return other.Peer() == link.Peer() }); i >= 0 {
-			r.served[i].Close()
-			r.Closed(r.served[i])
+	if old := r.servedTo[link.Peer()]; old != link {
+		if old != nil {
+			old.Close()
+			r.Closed(old)
 		}
-		r.served = append(r.served, link)
+		r.served, r.servedTo[link.Peer()] = append(r.served, link), link
 	}
 	node.Send(link, &wire.Door{})
 	return true

@@ -25,6 +25,17 @@ const (
 	followed
 )
 
+// A health is what the silence of a link that has answered shows. Any message makes the link prompt again.
+type health uint8
+
+const (
+	prompt health = iota
+	// late is for a link whose sign of life is overdue.
+	late
+	// suspect is for a silent link to a relay whose successor is wanted. The first of the two to speak is kept.
+	suspect
+)
+
 // A tie is a link that this node dialled.
 type tie struct {
 	candidate
@@ -41,13 +52,13 @@ type tie struct {
 	wanted bool
 	// since is when it was dialled. If it is silent for hedge before it answers, the next candidate is too.
 	since, hedge, pingedAt time.Duration
-	// askedAt is when it was last asked for a sign of life that has no deadline, and testedAt when its address was last knocked at.
+	// askedAt is when it was last asked for a sign of life that has no deadline, and testedAt when all links to relays were.
 	askedAt, testedAt time.Duration
 	// A tie that is not wanted is next judged at trialEnd, by whether it has delivered more heads.
 	trialEnd, usefulAt time.Duration
 	delivered          int
-	// late is set while a sign of life is overdue. A node that then speaks was only slow, and is given longer until slowUntil.
-	late      bool
+	// A node that speaks after it was late was only slow, and is given longer until slowUntil.
+	health    health
 	slowUntil time.Duration
 	// rings limits those that it brings, and refused the denials that a door cannot take.
 	rings, refused *rate.Limiter
@@ -85,11 +96,13 @@ func (t *tie) put(u use, twin bool) {
 }
 
 // deadline is when the link will count as dead, unless something arrives.
-func (t *tie) deadline() time.Duration {
+func (t *tie) deadline() time.Duration { return t.expected() + t.grace() }
+
+func (t *tie) grace() time.Duration {
 	if t.heard() < t.slowUntil {
-		return t.expected() + crowdedHedge
+		return crowdedHedge
 	}
-	return t.expected()
+	return 0
 }
 
 // expected is when a node that keeps up would have sent a sign of life.
@@ -114,7 +127,9 @@ func (t *tie) quietLimit() time.Duration {
 
 func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }
 
-func (t *tie) live() bool { return t.answered && t.links.env.Uptime() < t.deadline() }
+func (t *tie) live() bool {
+	return t.answered && t.health != suspect && t.links.env.Uptime() < t.deadline()
+}
 
 // watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
 func (t *tie) watch() {
@@ -126,12 +141,24 @@ func (t *tie) watch() {
 		t.neverQuiet, t.hedge = true, 2*t.hedge // it has skipped the message
 		t.put(spare, false)
 	}
-	wasLate := t.late
-	t.late = t.answered && l.reached(t.expected())
-	if t.late && !wasLate && (t.replica() || t.relays) {
+	was, limit := t.health, answerTime
+	if t.health = prompt; t.answered && l.reached(t.expected()) {
+		t.health = late
+	}
+	if t.health == late && was == prompt && (t.replica() || t.relays) {
 		l.testRelays()
 	}
-	if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+answerTime) && !l.feed.Flowing(t.link) {
+	if t.toRelay() && t.seemsLost() {
+		t.health = suspect
+	}
+	if t.held() {
+		if limit = 2 * longRest; t.use == followed {
+			t.put(spare, false)
+		}
+	}
+	if t.held() && l.count(func(next *tie) bool { return next.relays && next.slot == t.slot && next.live() }) > 0 {
+		t.close()
+	} else if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+limit) && !l.feed.Flowing(t.link) {
 		t.fail()
 	}
 }
@@ -211,7 +238,7 @@ func (t *tie) judge() {
 		t.delivered, t.usefulAt = delivered, l.now
 		l.reached(t.deadline())
 		return
-	case !l.reached(t.trialEnd):
+	case t.held(), !l.reached(t.trialEnd):
 		return
 	case t.trialEnd != 0 && t.slow() && !l.reached(min(t.heard()+trialTime, t.since+longRest)):
 		return // its handshake is getting on
@@ -290,8 +317,8 @@ func (t *tie) Received(link node.Link, message wire.Message) {
 			t.trialEnd = max(t.trialEnd, now+(now-t.since))
 		}
 	}
-	if t.late {
-		t.late, t.slowUntil, wasLive = false, l.env.Uptime()+longRest, false
+	if t.health != prompt {
+		t.health, t.slowUntil, wasLive = prompt, l.env.Uptime()+longRest, false
 	}
 	if l.bringing = t; t.use != quiet {
 		l.feed.Handle(link, message)

@@ -220,6 +220,7 @@ func (a *Agent) follow(slot uint32, depot string, replica node.Link) {
 		Slot: slot, Depot: depot, Verifier: a.verifier, Direct: a.cfg.Direct, Coordinators: a.extraCoordinators(), Neighbours: a.neighbours.addresses, Guide: replica,
 		Hint: a.onHintProbe, CutOff: a.setHailing, Rung: a.rung, Spares: a.meetings.Spares, Heard: a.wake.noteRunning, HostHas: a.cfg.HostHas,
 		Address: a.roaming.start(), Stationary: a.cfg.Stationary, Pulse: a.pulse, Placed: a.placed,
+		Onward: a.exchange.Onward, Roaming: a.exchange.Roaming,
 	})
 }
 

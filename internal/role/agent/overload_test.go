@@ -63,27 +63,38 @@ func newCrowd(t *testing.T, depots, size int, serverNAT *sim.NAT) *crowd {
 }
 
 // A oneCore has no second processor on which to open requests.
+// They are charged when the relay next reads its clock.
 type oneCore struct {
 	node.Env
 	site    *site
 	cost    time.Duration
-	charged *uint64
+	charged uint64
+	opening bool
 }
 
-func (e oneCore) Apart(work, done func()) {
+func (e *oneCore) Apart(work, done func()) {
 	e.Env.Apart(work, func() {
-		opened := e.site.m.Relaying().Opened
-		e.site.m.node.Block(e.cost * time.Duration(opened-*e.charged))
-		*e.charged = opened
+		e.opening = true
 		done()
+		e.Uptime()
+		e.opening = false
 	})
+}
+
+func (e *oneCore) Uptime() time.Duration {
+	if e.opening {
+		opened := e.site.m.Relaying().Opened
+		e.site.m.node.Block(e.cost * time.Duration(opened-e.charged))
+		e.charged = opened
+	}
+	return e.Env.Uptime()
 }
 
 // slowDown restarts some machines on processors that are many times slower than a real one.
 func (c *crowd) slowDown(times time.Duration, slow ...*site) {
 	c.slow = slow
 	for _, s := range slow {
-		s.m.wrap = func(env node.Env) node.Env { return oneCore{env, s, times * openCost, new(uint64)} }
+		s.m.wrap = func(env node.Env) node.Env { return &oneCore{Env: env, site: s, cost: times * openCost} }
 		s.m.node.Restart()
 	}
 	c.keepFresh(40 * time.Second)
