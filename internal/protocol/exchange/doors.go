@@ -96,9 +96,20 @@ func (x *Exchange) firstDoors(callee uint32) (doors []door, signed bool) {
 		live = roots
 	}
 	if len(live) == 0 {
-		return all, true
+		live = all
 	}
-	return live[x.draw()%uint64(len(live)):][:1], true
+	return x.oneOf(live), true
+}
+
+// oneOf draws a door, if there is any. It prefers one that has acknowledged its rings.
+func (x *Exchange) oneOf(doors []door) []door {
+	if live := x.speaking(doors, longestAnswer); len(live) > 0 {
+		doors = live
+	}
+	if len(doors) == 0 {
+		return nil
+	}
+	return doors[x.env.Rand().IntN(len(doors)):][:1:1]
 }
 
 func those(doors []door, fits func(door) bool) []door {

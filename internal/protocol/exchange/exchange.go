@@ -98,7 +98,7 @@ type Exchange struct {
 	circuits              int                // the pairs of joined lines
 	callers               map[uint32]*caller // by slot
 	unjudged              map[netip.Addr]int
-	strays                *rate.Limiter
+	strays, repeats       *rate.Limiter
 	doors                 doorIndex
 	mobile                map[uint32]node.Link // by slot; these are nobody else's way in
 	totals                lane.Totals
@@ -131,7 +131,7 @@ type caller struct {
 func New(env node.Env, cfg Config) *Exchange {
 	return &Exchange{env: env, cfg: cfg, lines: map[uint64]*line{}, ringing: map[uint64]*line{},
 		callers: map[uint32]*caller{}, depots: map[roster.Depot]depotRecord{}, unjudged: map[netip.Addr]int{}, strays: rate.NewLimiter(strayRate, strayBurst),
-		intake: intake{size: 1}, doors: doorIndex{owed: map[node.Link]time.Duration{}}, mobile: map[uint32]node.Link{}}
+		repeats: rate.NewLimiter(wideRate, wideBurst), intake: intake{size: 1}, doors: doorIndex{owed: map[node.Link]time.Duration{}}, mobile: map[uint32]node.Link{}}
 }
 
 // Status describes a relay's work.

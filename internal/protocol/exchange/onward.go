@@ -48,15 +48,6 @@ func (x *Exchange) linksOf(relays []trust.Relay) (doors []door) {
 	return doors
 }
 
-// oneOf draws a relay that has acknowledged its rings, if any has.
-func (x *Exchange) oneOf(relays []door) []door {
-	live := x.speaking(relays, longestAnswer)
-	if len(live) == 0 {
-		return relays
-	}
-	return live[x.draw()%uint64(len(live)):][:1]
-}
-
 // Onward takes a ring that has come on a link to another relay. If this relay has no door either, the depot may reach only later ones.
 func (x *Exchange) Onward(message wire.Message) {
 	ring, _ := message.(wire.Ringer)
@@ -73,7 +64,7 @@ func (x *Exchange) Onward(message wire.Message) {
 		_, after := x.neighbours(callee)
 		doors = x.speaking(x.linksOf(after), longestAnswer)
 		doors = doors[:min(len(doors), 1)]
-	} else if signed && x.chargeRepeat(callee) {
+	} else if signed && x.chargeRepeat(callee) && x.repeats.AllowN(x.clock(), 1) {
 		doors = x.doorsTo(callee)
 	}
 	x.sendTo(doors, message)

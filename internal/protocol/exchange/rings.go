@@ -13,6 +13,10 @@ import (
 // Its callee is nearly always slow or switched off, and more rings would only fill the depot's line.
 const repeatEvery, repeatBurst = 500 * time.Millisecond, 16
 
+// A relay makes wideRate repeats a second at several doors, after the first wideBurst, and any more at one.
+// When all doors seem silent, it is the relay's own line or processor that is full.
+const wideRate, wideBurst = 20, 64
+
 // A sentRing is one ring on its way to a callee. It enters the depot at one door, and at all of them only if that brings no answer.
 type sentRing struct {
 	exchange *Exchange
@@ -53,18 +57,19 @@ func (r *sentRing) taken() bool {
 // repeat sends the ring to the other doors, unless the depot has taken it and has had its share of repeats.
 // A relay that is behind has no time for that, and may have the answer among its unopened requests.
 func (r *sentRing) repeat() {
-	x, callee := r.exchange, r.ring.Route().Callee
-	doors := x.doorsTo(callee)
-	if r.taken() {
-		if r.charged = x.intake.waiting() == 0 && x.chargeRepeat(callee); !r.charged {
-			return
-		}
-		if others := those(doors, func(d door) bool { return !slices.Contains(r.links, d.link) }); len(others) > 0 {
-			doors = others
-		}
+	x, callee, taken := r.exchange, r.ring.Route().Callee, r.taken()
+	if r.charged = taken && x.intake.waiting() == 0 && x.repeats.TokensAt(x.clock()) > wideBurst/2 && x.chargeRepeat(callee); taken && !r.charged {
+		return
+	}
+	doors := x.speaking(x.doorsTo(callee), x.answerTime(callee, 1))
+	if others := those(doors, func(d door) bool { return !slices.Contains(r.links, d.link) }); len(others) > 0 || !taken {
+		doors = others
+	}
+	if doors = append(doors, x.relaysTo(callee)...); len(doors) > 1 && !x.repeats.AllowN(x.clock(), 1) {
+		doors = x.oneOf(doors)
 	}
 	r.at = x.env.Uptime()
-	r.send(append(doors, x.relaysTo(callee)...), true)
+	r.send(doors, true)
 }
 
 // tryNewDoors sends the ring on the links that a depot has made since it fell silent, as it does after a change of line.
@@ -74,9 +79,10 @@ func (r *sentRing) tryNewDoors() bool {
 	if slices.ContainsFunc(r.tried, func(link node.Link) bool { return x.heardSince(link, r.at) }) || x.cfg.Own() == nil || x.atHome(r.ring.Route().Callee) {
 		return false
 	}
-	if doors := those(x.doorsTo(r.ring.Route().Callee), func(d door) bool { return !slices.Contains(r.tried, d.link) }); len(doors) > 0 {
+	untried := func(d door) bool { return !slices.Contains(r.tried, d.link) }
+	if doors := those(x.speaking(x.doorsTo(r.ring.Route().Callee), longestAnswer), untried); len(doors) > 0 {
 		r.at = x.env.Uptime()
-		r.send(doors, true)
+		r.send(x.oneOf(doors), true)
 	}
 	return true
 }
@@ -93,6 +99,9 @@ func (r *sentRing) answered() {
 // send returns the links that got the ring. A signature lets a door take the ring straight to the callee, whatever has become of the tree.
 func (r *sentRing) send(doors []door, signed bool) (links []node.Link) {
 	x, message := r.exchange, wire.Message(r.ring)
+	if len(doors) == 0 && !x.atHome(r.ring.Route().Callee) {
+		return nil
+	}
 	if signed {
 		s := &wire.SignedRing{Ringer: r.ring}
 		s.Signature = x.cfg.Identity.Sign(s.Statement(x.cfg.Feed.Sight().Network))
