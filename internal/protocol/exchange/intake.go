@@ -51,7 +51,7 @@ type sealedRequest struct {
 
 // requested takes a datagram that may be a caller's Request or a callee's.
 func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
-	in, r := &x.intake, &sealedRequest{way: by, datagram: datagram, at: x.env.Uptime(), strays: strays}
+	in, r := &x.intake, &sealedRequest{way: by, datagram: datagram, at: x.env.Arrived(), strays: strays}
 	if b := x.bridges[x.requests.ticketOf(greeting.IDOf(datagram))]; b != nil && b.ends[0].way == by {
 		b.replyAgain()
 	}

@@ -58,6 +58,9 @@ func (r *sentRing) taken() bool {
 // A relay that is behind has no time for that, and may have the answer among its unopened requests.
 func (r *sentRing) repeat() {
 	x, callee, taken := r.exchange, r.ring.Route().Callee, r.taken()
+	if ring, is := r.ring.(*wire.DatagramRing); is && taken && ring.Ticket&ringAgain != 0 {
+		return // the first ring of this call has been repeated already
+	}
 	if r.charged = taken && x.intake.waiting() == 0 && x.repeats.TokensAt(x.clock()) > wideBurst/2 && x.chargeRepeat(callee); taken && !r.charged {
 		return
 	}
