@@ -11,7 +11,7 @@ import (
 
 // A ring that a door has taken is repeated at all doors once in repeatEvery for each depot, after the first repeatBurst.
 // Its callee is nearly always slow or switched off, and more rings would only fill the depot's line.
-const repeatEvery, repeatBurst = 500 * time.Millisecond, 16
+const repeatEvery, repeatBurst = time.Second, 16
 
 // A relay makes wideRate repeats a second at several doors, after the first wideBurst, and any more at one.
 // When all doors seem silent, it is the relay's own line or processor that is full.
@@ -58,9 +58,6 @@ func (r *sentRing) taken() bool {
 // A relay that is behind has no time for that, and may have the answer among its unopened requests.
 func (r *sentRing) repeat() {
 	x, callee, taken := r.exchange, r.ring.Route().Callee, r.taken()
-	if ring, is := r.ring.(*wire.DatagramRing); is && taken && ring.Ticket&ringAgain != 0 {
-		return // the first ring of this call has been repeated already
-	}
 	if r.charged = taken && x.intake.waiting() == 0 && x.repeats.TokensAt(x.clock()) > wideBurst/2 && x.chargeRepeat(callee); taken && !r.charged {
 		return
 	}

@@ -151,7 +151,10 @@ func TestASilentCalleeIsCalledAgainAndNeverDialled(t *testing.T) {
 		}
 		return true
 	}
-	for range 60 {
+	for i := range 60 {
+		if i%10 == 0 {
+			w.commit() // or the caller would go stale, and dial any machine for news
+		}
 		if w.stream(a, b, 500*time.Millisecond); w.linksToRelays(a) > 0 {
 			t.Fatal("the caller has dialled a relay")
 		}
