@@ -198,8 +198,11 @@ func (b *bridge) replyAgain() {
 func (b *bridge) answered(callee bridgeEnd, response []byte) {
 	x := b.exchange
 	if callee.gate() != nil {
-		response = nil
-	} else if x.noteWay(b.request.Callee, callee.way); !b.reached && callee.way.carrier == nil {
+		b.reply(greeting.Refusal(callee.credential))
+		b.close()
+		return
+	}
+	if x.noteWay(b.request.Callee, callee.way); !b.reached && callee.way.carrier == nil {
 		b.ring.answered()
 	}
 	b.ringer.Stop()

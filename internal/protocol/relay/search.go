@@ -65,9 +65,10 @@ func (r *Relay) Afford(why Origin) bool {
 	return r.search.budget.TokensAt(r.clock()) >= float64(why)+1 && r.search.budget.AllowN(r.clock(), 1)
 }
 
-// add lists a lead, to be dialled after a wait.
+// add lists a lead, to be dialled after a wait. It replaces a like one that is due later.
 func (s *search) add(to candidate, why Origin, wait time.Duration, useful func() bool) {
-	alike := 0
+	alike, due := 0, s.relay.env.Uptime()+wait
+	s.leads = slices.DeleteFunc(s.leads, func(l lead) bool { return l.origin == why && l.address == to.address && l.due > due })
 	for _, other := range s.leads {
 		if other.origin == why && other.address == to.address {
 			return
@@ -80,7 +81,7 @@ func (s *search) add(to candidate, why Origin, wait time.Duration, useful func()
 		return
 	}
 	to.origin = why
-	s.leads = append(s.leads, lead{to, s.relay.env.Uptime() + wait, useful})
+	s.leads = append(s.leads, lead{to, due, useful})
 	s.plan()
 }
 
