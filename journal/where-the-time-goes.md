@@ -377,3 +377,9 @@ Sets C and E left out the hosts that a 6 s test found most crowded, which did no
 
 **What stands in the way.** The calm median is now twice the limit, and p99 is three times it, or five at the peak. About 90 machines share a core, and waits for a processor and for the hosts' sockets
 are three fifths of the slowest 1%'s time. The product's own share is the relay's detour, 5 ms of sending copies one by one, and the shout.
+
+## 0.10.1 at full size
+
+The first fixes of 0.10.1 changed calls, relays and what a machine does after a stall, and have run with only 240 machines. Does `firm-shift` still collapse with all 40,000, and what fills the relays and the busiest server?
+The same question is asked again after each large change, and then of `firm-peak`, `firm-day` and the shift with 18 relays. One host holds a fifth of the fleet, and so a fifth of a relay's links.
+The cluster is that of the last measurement of 0.10.0: 44 hosts of 8 cores for the machines, and six of 3 for the relays. Each replica has 2 cores, and so has each pair of signers.
