@@ -38,9 +38,13 @@ func (c *conductor) issueTokens(ctx context.Context, s *signer) error {
 			}
 			requests = append(requests, request)
 		}
-		tokens, err := ask(ctx, c, s.id(), control.TokensRoute, requests)
+		var tokens []control.Token
+		err := c.insist(ctx, fmt.Sprintf("tokens from %s", s.id()), func() (err error) {
+			tokens, err = ask(ctx, c, s.id(), control.TokensRoute, requests)
+			return err
+		})
 		if err != nil {
-			return fmt.Errorf("tokens from %s: %w", s.id(), err)
+			return err
 		}
 		for i, token := range tokens {
 			s.tokens[tokenTerms{depots[i], tag}] = token.Secret
