@@ -383,3 +383,6 @@ are three fifths of the slowest 1%'s time. The product's own share is the relay'
 The first fixes of 0.10.1 changed calls, relays and what a machine does after a stall, and have run with only 240 machines. Does `firm-shift` still collapse with all 40,000, and what fills the relays and the busiest server?
 The same question is asked again after each large change, and then of `firm-peak`, `firm-day` and the shift with 18 relays. One host holds a fifth of the fleet, and so a fifth of a relay's links.
 The cluster is that of the last measurement of 0.10.0: 44 hosts of 8 cores for the machines, and six of 3 for the relays. Each replica has 2 cores, and so has each pair of signers.
+
+In the first run the relays had collapsed before the load began, with their loops four fifths idle. Is it their hosts' network that is full, and with which messages?
+One host cannot say, since loopback has no such limit. Three relays with 4,000 handhelds have as many links as six with 10,000, so 8,000 machines on seven hosts are enough. That build counts messages and dials.
