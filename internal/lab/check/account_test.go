@@ -27,7 +27,7 @@ func expectMeans(t *testing.T, job report.Job, band report.Band, want map[int]fl
 // The signer's datagram goes to the crasher, which passes it on a link to depot 0, and from there it goes down to the rotator.
 func TestTheLastMachinesTimeIsDividedAlongItsPath(t *testing.T) {
 	f := newFixture()
-	f.Runs[0].Delays.Depots = []int64{10_000, 5_000}
+	f.Runs[0].Scenario.Fleet.Depots, f.Runs[0].Delays.Depots = 2, []int64{10_000, 5_000}
 	address := netip.MustParseAddrPort("192.0.2.1:7")
 	f.Machines[steady].Address, f.Machines[rotator].Worker = address, 1
 	f.Pulses = []record.Pulse{{Worker: 1, From: at(4), To: at(4.1), Overslept: 30_000}}

@@ -204,7 +204,9 @@ func (j *journeys) billHop(b *bill, hop *record.Hop, m, sender *machine) (rest i
 	} else if sender.Depot != m.Depot {
 		b.chargeLast(distance, j.siteDelay(m))
 	}
-	if sender != nil && sender.Depot != m.Depot {
+	// The dialler of a link to an uncapped site has acted out that site's delay too.
+	counted := sender != nil && hop.Entered > 0 && hop.Way == record.Link && !sender.Handheld && sender.Depot >= j.run.Scenario.Fleet.Depots
+	if sender != nil && sender.Depot != m.Depot && !counted {
 		b.chargeLast(distance, j.siteDelay(sender))
 	}
 	atOnce := sender != nil && hop.Way == record.Link && b.cursor-j.hops[sender.ID].Taken < repairsFrom

@@ -11,9 +11,9 @@ import (
 	"meshlock/internal/edge/sockets"
 )
 
-// The first byte of a stream between machines says whether they share a depot. The address that a
-// stream comes from does not tell, since machines may share an IP address. No TLS record starts with either.
-const neighbour, farMachine = 0xff, 0xfe
+// The first byte of a stream between machines says whether the accepting end has anything to act out. It has nothing if they share a depot.
+// The address that a stream comes from does not tell, since machines may share an IP address. No TLS record starts with either.
+const actedOut, farMachine = 0xff, 0xfe
 
 // firstByteWait is how long a stream may be silent before it is taken for a stranger's.
 const firstByteWait = time.Second
@@ -97,7 +97,7 @@ func (n *network) sort(c *acceptedConn) net.Conn {
 	_ = socket.SetReadDeadline(time.Now().Add(firstByteWait)) // a broken stream fails its next use
 	size, _ := socket.Read(first)
 	_ = socket.SetReadDeadline(time.Time{})
-	if first[0] == neighbour {
+	if first[0] == actedOut {
 		return socket
 	}
 	beyond := n.site.signerDelay(sockets.AddrPort(socket.RemoteAddr()))

@@ -69,20 +69,25 @@ func (n *network) reach(target netip.AddrPort, stop <-chan struct{}) bool {
 }
 
 // dialled tells a machine where the stream comes from. The dialling end acts out the losses of both directions.
+// It also acts out the delay of an uncapped site, so that a relay spends no processor time on the wires to its thousands of links.
 func (n *network) dialled(conn net.Conn, source netip.Addr, target netip.AddrPort) net.Conn {
-	switch {
+	switch far := n.site.config.DepotOf(target); {
+	case n.crosses(target) && far >= 0 && n.site.depots[far].uncapped:
+		beyond := n.site.depots[far].line.down.delay
+		_, _ = conn.Write([]byte{actedOut}) // a broken stream fails its next use
+		conn = n.shape(conn, path{n.site.loss, 2 * (n.up.delay + beyond)}, beyond)
 	case n.crosses(target):
 		beyond := n.site.config.ServerDelays[target]
-		if far := n.site.config.DepotOf(target); far >= 0 {
+		if far >= 0 {
 			beyond = n.site.depots[far].line.down.delay
 			_, _ = conn.Write([]byte{farMachine}) // a broken stream fails its next use
 		}
 		conn = n.shape(conn, path{n.site.loss, 2 * (n.up.delay + beyond)}, 0)
 	case n.nat != nil: // a loopback source cannot be used towards a host's own address, or another's
 		inside := source.As16()
-		_, _ = conn.Write(append(inside[:], neighbour))
+		_, _ = conn.Write(append(inside[:], actedOut))
 	case n.site.shaping():
-		_, _ = conn.Write([]byte{neighbour})
+		_, _ = conn.Write([]byte{actedOut})
 	}
 	return countedConn{conn, &n.received}
 }

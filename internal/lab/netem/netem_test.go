@@ -193,7 +193,7 @@ func TestAcceptLeavesTheFirstByteToTheStreamsOwner(t *testing.T) {
 	server := must(listener.Accept())
 	defer server.Close()
 	// Had Accept waited for a byte and given up, this one would count as data.
-	must(client.Write([]byte{neighbour, 'x'}))
+	must(client.Write([]byte{actedOut, 'x'}))
 	expect(t, server, "x")
 }
 
@@ -211,6 +211,20 @@ func BenchmarkFanningOut(b *testing.B) {
 		}
 		for _, conn := range streams {
 			must(io.ReadFull(conn, frame))
+		}
+	}
+}
+
+func TestAStreamWithAnUncappedSitePaysBothDelaysWhicheverEndDials(t *testing.T) {
+	site := NewSite(Config{Depots: 1, Uncapped: 1, Network: &scenario.Network{RTT: []float64{40, 40}, DepotMbit: 8},
+		DepotOf: func(a netip.AddrPort) int { return int(a.Addr().As4()[2]) }})
+	addresses := []netip.Addr{inDepot0, inDepot1}
+	for from, to := range []int{1, 0} {
+		conn := dial(t, site.Network(from), addresses[from], serve(t, site.Network(to), addresses[to], ""))
+		began := time.Now()
+		must(conn.Write([]byte("x")))
+		if expect(t, conn, "x"); time.Since(began) < 80*time.Millisecond {
+			t.Errorf("a round trip from site %d took %v", from, time.Since(began))
 		}
 	}
 }

@@ -39,7 +39,7 @@ type Config struct {
 	// Seed draws each depot's round trip, alike in every process.
 	Seed   int64
 	Depots int
-	// Uncapped counts the further sites, numbered after the depots, that have no cap and the lowest delay.
+	// Uncapped counts the further sites, numbered after the depots, that have no cap and the lowest delay, and are never cut.
 	Uncapped int
 	// Handhelds gives the depot of each handheld. Their sites are numbered last.
 	Handhelds []int
@@ -81,6 +81,7 @@ type depot struct {
 	gate         gate
 	line         lanes
 	handheld     bool
+	uncapped     bool
 	received     atomic.Uint64
 	outboundOnly bool
 	nat          *nat // nil if it has none
@@ -96,6 +97,7 @@ func NewSite(config Config) *Site {
 	}
 	for index, delay := range config.Delays() {
 		d := &depot{handheld: index >= config.Depots+config.Uncapped}
+		d.uncapped = index >= config.Depots && !d.handheld
 		up, down := &d.line.up, &d.line.down
 		up.gates, down.gates = []*gate{&d.gate}, []*gate{&d.gate}
 		up.delay, down.delay = delay, delay
