@@ -85,7 +85,7 @@ func TestW3CallersOfBusyReplicasBackOffAndReturn(t *testing.T) {
 
 func TestW3ABusyMachineIsNoSourceAndDoesLittleForEachCaller(t *testing.T) {
 	variants(t, throng, []string{"far behind", "a little behind"}, func(f *fleet, behind string) {
-		const framesEach, bytesEach = 12, 16 << 10
+		const framesEach, bytesEach, oneCopy = 12, 16 << 10, 128 << 10
 		callers, busy := f.machines[:79], f.machines[79]
 		f.island(callers...)
 		if busy.direct = true; behind == "far behind" {
@@ -113,17 +113,27 @@ func TestW3ABusyMachineIsNoSourceAndDoesLittleForEachCaller(t *testing.T) {
 		f.run(3 * time.Second)
 		busy.Sheds = nil
 		f.Network.Delay = 30 * time.Millisecond
-		frames, bytes := 0, 0
+		framesTo, bytesTo := map[*sim.Node]int{}, map[*sim.Node]int{}
 		f.Meter = func(from, to *sim.Node, what sim.Traffic, size int) {
-			if from == busy.Node && what == sim.Frame && f.machineAt(to) != nil {
-				frames, bytes = frames+1, bytes+size
+			if from == busy.Node && what == sim.Frame {
+				framesTo[to], bytesTo[to] = framesTo[to]+1, bytesTo[to]+size
 			}
 		}
 		f.within(talkTime, "W3", func() error { return f.allSend(callers, []*machine{busy}) })
 		f.run(3 * time.Second)
-		served := len(slices.DeleteFunc(slices.Clone(callers), func(m *machine) bool { return m.tunnel.whole < f.newest().height }))
+		// A few find it while they search for a source, before or after their call. It must serve those, which have no other.
+		served, frames, bytes := 0, 0, 0
+		for _, m := range callers {
+			if m.tunnel.whole < f.newest().height {
+				frames, bytes = frames+framesTo[m.Node], bytes+bytesTo[m.Node]
+			} else {
+				served++
+				f.require(bytesTo[m.Node] <= oneCopy, "W3: it sent %d bytes to bring %s up to date", bytesTo[m.Node], m.Name)
+			}
+		}
+		rest := len(callers) - served
 		f.require(served <= len(callers)/4, "W3: a busy machine brought %d of %d callers up to date", served, len(callers))
-		f.require(frames <= framesEach*len(callers) && bytes <= bytesEach*len(callers), "W3: it sent %d frames and %d bytes to %d callers", frames, bytes, len(callers))
+		f.require(frames <= framesEach*rest && bytes <= bytesEach*rest, "W3: it sent %d frames and %d bytes to %d callers", frames, bytes, rest)
 		f.Network = calm
 	})
 }
