@@ -18,8 +18,9 @@ What it costs:
 
 - A `tag`, `rename` or `move` in which any machine is as wished takes one small block, and so a quorum and most replicas. Before, it needed neither to be writable.
 - A barrier for over 1,000 machines also ends other machines' unsealed amendments, and a loop over one machine can still starve a distant signer's change of that machine. A command that still waits asks again by itself, and one that exited with 5 has no effect.
-- A stolen signer can log barriers without end, and so delay other signers' amendments. Approved ones are not barred.
+- A stolen signer can log barriers without end, and so delay other amendments until it is removed.
 
-A barrier must not end proposals. So a signer that holds a complete, unsealed amendment of a machine refuses to call that machine as wished.
+A barrier that ended every proposal for its machines would let a tool that repeats one tag starve every other change of them. So at first it ended none, and the signer refused while a complete one waited. A proposal that lacked approvals then outlasted it (tiller-9).
+Now the signer looks for proposals that would undo a fulfilled wish, and marks one machine of each as contested. Such a mark ends earlier proposals by their nonces, as [a repeated revocation](requests-that-find-nothing-to-do.md) does. The refusal is gone.
 
-Still open: a proposal that lacks approvals outlasts a barrier (tiller-9), a signer may not have heard of that last approval, and a leader of 0.10.0, or one that lies, ignores barriers.
+Still open: a signer may not have heard of the proposal, and a leader of 0.10.0, or one that lies, ignores barriers.

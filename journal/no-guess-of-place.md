@@ -10,7 +10,7 @@ A machine that is off and one that is cut off give a signer the same observation
 
 A guess of place may delay a success or an end. It never causes a success, and never revokes a lasting machine.
 
-**Waits.** A plain wait needs every member. `--allow-unreached` lets the operator state a share of each depot. The census no longer knows sites.
+**Waits.** A plain wait needs every member, also a suspended one (tiller-7). `--allow-unreached` lets the operator state a share of each depot. The census no longer knows sites.
 The wait still ends early once only unreached machines are left, unless a whole depot is silent, since its line may only be slow.
 
 **Ends.** Signers revoke only ephemeral machines and contractors. A wired machine that lasts is suspended only if another machine with its site's name answers,

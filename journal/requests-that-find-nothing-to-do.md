@@ -32,5 +32,5 @@ rules out. So the record names only identities, has no reason, and is no event. 
 ## What it costs, and what is left
 
 - Each repeat seals a block, and so needs a quorum. It voids the open proposals to let those machines in, and a script that repeats can keep doing so.
-- A leader that is hijacked, or runs 0.10.0, can still seal the older proposal. A server that stored the record while it ran 0.10.0 has no row for it.
+- A leader that is hijacked, or runs 0.10.0, can still seal the older proposal.
 - `depot close`, `--depot` and `--owner` name every machine of theirs that was ever revoked, at 34 bytes each.

@@ -19,7 +19,7 @@ Of 16 random runs of acceptances, requests and cuts, 3 passed a limit of 6 befor
 
 - A silent signer's share cannot be used until it answers or is removed. A dead issuer cannot be told from one that is cut off and serving, so an acceptance is of no use until the issuer has answered once. An operator can still revoke on any signer.
 - A signer of 0.10.0 does not answer. The bound is exact, and the whole limit usable, only once all that share the permit are upgraded.
-- Room that a refused request asked for stays out of the others' shares until the asker's next charge, or midnight. They can still use it with a quorum.
+- Room that a request asked for stays out of the others' shares for 6 s after it. The asker then withdraws it with a charge, and the others charge to take it back. At first it stayed until midnight (tiller-10). Withdrawing it at once would starve distant signers, whose answers come only in time for a retry. If the asker dies meanwhile, the room stays until it returns.
 
 **What is left.** A signer forgets an unsealed charge when it restarts. If that charge is sealed later and the signer is cut off just then, it can use its earlier share. A disk that is restored while a revocation is known to no other node forgets that revocation's count.
 
