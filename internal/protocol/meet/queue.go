@@ -1,7 +1,6 @@
 package meet
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -10,13 +9,7 @@ import (
 
 const (
 	// Callers get a turn of this length, and then wait behind the machine's other work. So no denial waits long behind them.
-	// After a longer wait the turn is as long as that, up to longestTurn.
-	shortestTurn, longestTurn = 2 * time.Millisecond, 8 * time.Millisecond
-	// longestYield ends that wait at the next datagram. A machine with seconds of blocks to replay still gives its callers a small share of its time.
-	longestYield = busyAfter
-	// Most of what a caller costs comes after its Confirm, and is WireGuard's work or a program's. That shows only in how long the machine's own work waits.
-	// While that is swampedAfter or more, it answers one Call for each such wait.
-	swampedAfter = resendAfter
+	turn = 2 * time.Millisecond
 	// Once a caller has waited for overloadedAfter, the machine does little for peers that may have gone.
 	overloadedAfter = time.Second
 	// An Answer is cheap beside its Confirm. So for one round trip only maxAwaited go out, whose Confirms all fit in the tunnel's queue.
@@ -33,19 +26,15 @@ type queue struct {
 	// repeats are Calls that have had a reply, and now want one through another relay. They get only the time that is left over.
 	repeats waitingCalls
 
-	// awaited counts the Answers since awaitedSince, less the Confirms. Waking is set while a timer will start that count afresh.
+	// awaited counts the Answers since awaitedSince, less the Confirms. Waking is set while a timer will look for room again.
 	awaited      int
 	awaitedSince time.Duration
 	waking       bool
 
-	// spent is how much of their turn the callers have had.
-	turn, spent time.Duration
-	batcher     circuit.Batcher
-	// yielding is set from the end of one turn, at yieldedAt, until the next.
-	yielding  bool
-	yieldedAt time.Duration
-	// posted is set while the next turn waits behind the machine's other work, and swamped if the last one waited for swampedAfter.
-	posted, swamped bool
+	// spent is how much of their turn the callers have had. Yielding is set from its end until the next.
+	spent    time.Duration
+	yielding bool
+	batcher  circuit.Batcher
 }
 
 // Spares reports whether the machine has time to check a ring's signature. A busy one has callers enough without that ring.
@@ -59,11 +48,8 @@ func (m *Meetings) busy() bool { return m.queue.calls.longestWait(m.Uptime()) >=
 // serveWaiting works until the callers' turn is over, or nothing is left that may be served.
 func (m *Meetings) serveWaiting() {
 	q := &m.queue
-	if q.yielding && m.Uptime()-q.yieldedAt >= longestYield {
-		q.beginTurn(m.Uptime())
-	}
 	for !q.yielding {
-		began, turn := m.Uptime(), cmp.Or(q.turn, shortestTurn)
+		began := m.Uptime()
 		served := m.serveBatch(q.batcher.Size(turn - q.spent))
 		if served == 0 {
 			break
@@ -71,27 +57,13 @@ func (m *Meetings) serveWaiting() {
 		took := m.Uptime() - began
 		q.batcher.Note(served, took)
 		if q.spent += took; q.spent >= turn {
-			q.yielding, q.yieldedAt = true, m.Uptime()
-			m.postTurn()
+			q.yielding = true
+			m.PostLast(func() {
+				q.yielding, q.spent = false, 0
+				m.serveWaiting()
+			})
 		}
 	}
-}
-
-func (m *Meetings) postTurn() {
-	q, since := &m.queue, m.Uptime()
-	if q.posted {
-		return
-	}
-	q.posted = true
-	m.Post(func() {
-		q.posted, q.swamped = false, m.Uptime()-since >= swampedAfter
-		q.beginTurn(m.Uptime())
-		m.serveWaiting()
-	})
-}
-
-func (q *queue) beginTurn(now time.Duration) {
-	q.yielding, q.spent, q.turn = false, 0, min(max(shortestTurn, now-q.yieldedAt), longestTurn)
 }
 
 // serveBatch returns how many it has served.
@@ -102,17 +74,9 @@ func (m *Meetings) serveBatch(most int) int {
 		m.serveConfirms(batch)
 		return len(batch)
 	}
-	if q.swamped && q.posted {
-		return 0
-	} else if q.swamped {
-		most = 1
-	}
 	batch := m.nextCalls(&q.calls, min(most, m.roomForAnswers()))
 	if len(batch) == 0 && !m.busy() {
 		batch = m.nextCalls(&q.repeats, 1)
-	}
-	if q.swamped && len(batch) > 0 {
-		m.postTurn()
 	}
 	m.serveCalls(batch)
 	return len(batch)
@@ -150,9 +114,9 @@ func (m *Meetings) roomForAnswers() int {
 	if tunnel, knows := m.cfg.Tunnel.(pacer); knows {
 		room = min(room, tunnel.Room()-q.awaited)
 	}
-	if room <= 0 && !q.waking {
+	if room <= 0 && !q.waking && len(q.calls.order) > 0 {
 		q.waking = true
-		m.After(longestTurn, func() {
+		m.After(2*turn, func() {
 			q.waking = false
 			m.serveWaiting()
 		})
