@@ -82,8 +82,10 @@ func (p *process) drain() {
 	for r := p.nextRank(); r < ranks && p.alive() && !p.paused && p.lead() == 0; r = p.nextRank() {
 		next := p.held[r][0]
 		p.held[r], p.arrived = p.held[r][1:], next.at
-		if p.run(next.f); r == last {
-			p.callsOwed = max(0, p.callsOwed-p.lead())
+		if p.run(next.f); r == last && len(p.held[ordinary]) > 0 {
+			p.callsOwed -= p.lead()
+		} else if r == last {
+			p.callsOwed = 0
 		} else if len(p.held[last]) > 0 {
 			p.callsOwed += p.lead() / 2
 		}
