@@ -1,19 +1,6 @@
 package tunnel
 
-import (
-	"runtime"
-	"sync"
-	"time"
-)
-
-const (
-	// In a rush, so many peers are in their first handshake.
-	rushAt = 4
-	// The handshakes that wait may be this much work for the processors. With the rest of their contacts, that is about twice as long.
-	longestBacklog = 100 * time.Millisecond
-	// usualResponse is about what one takes on a core of its own.
-	usualResponse = 500 * time.Microsecond
-)
+import "sync"
 
 // A backlog is work that is done in order, off the caller's goroutine. Two of a Tunnel's hold the arithmetic that new peers need:
 //
@@ -54,21 +41,4 @@ func (q *backlog) len() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return len(q.queue)
-}
-
-// Room returns how many more peers WireGuard could shake hands with soon, at the pace of the latest ones. It is negative if too many wait.
-// AddPeer never waits, so whoever takes callers keeps to this.
-func (t *Tunnel) Room() int {
-	each := max(time.Duration(t.responseTime.Load()), usualResponse) / time.Duration(runtime.GOMAXPROCS(0))
-	return 1 + int(longestBacklog/each) - t.records.len() - t.responses.len()
-}
-
-// respondSoon answers an initiation in the background.
-func (t *Tunnel) respondSoon(e *engine, to *initiation) {
-	t.responses.add(func() {
-		began, mean := time.Now(), t.responseTime.Load()
-		e.respond(to)
-		t.responseTime.Add((int64(min(time.Since(began), time.Second)) - mean) / 32)
-		runtime.Gosched() // packets and denials would otherwise wait for the scheduler's 10 ms
-	})
 }

@@ -66,6 +66,7 @@ func (t *Tunnel) endOpening(r *route) {
 		delete(t.opening, r.peer.Endpoint)
 		t.anyOpening.Store(len(t.opening) > 0)
 	}
+	leave(&t.newcomers, &r.inNewcomers)
 	r.first = firstHandshake{}
 }
 

@@ -163,8 +163,8 @@ func (t *Tunnel) paced(o *overlap, routes []*route, f func(*route)) {
 		for _, r := range burst {
 			f(r)
 		}
-		if t.Room() <= 0 {
-			due = due.Add(longestBacklog)
+		if t.responses.len() >= 2*offerBurst {
+			due = due.Add(offerPause * offerBurst)
 		}
 		time.Sleep(time.Until(due))
 	}

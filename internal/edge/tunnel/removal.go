@@ -67,12 +67,6 @@ func (t *Tunnel) tearDown(r *route) {
 	}()
 }
 
-func (t *Tunnel) inRush() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.engine != nil && len(t.opening)+len(t.leavingAt) >= rushAt
-}
-
 // prepare makes WireGuard's record of a waiting peer in the background. The peer waits for that as for a teardown.
 func (t *Tunnel) prepare(peer Peer) {
 	e, r := t.engine, &route{peer: peer}

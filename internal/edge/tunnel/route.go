@@ -55,7 +55,7 @@ type route struct {
 	held   [][]byte
 	heldAt []time.Time
 	// These are its places in the Tunnel's queues.
-	inWanted, inHolding *list.Element
+	inWanted, inHolding, inNewcomers *list.Element
 
 	share  share
 	ration ration
@@ -262,6 +262,7 @@ func (t *Tunnel) admit(peer Peer) *route {
 	leave(&t.wanted, &r.inWanted)
 	t.peers[peer.Key], t.opening[peer.Endpoint], t.addedAt[peer.Endpoint] = r, r, r
 	t.anyOpening.Store(true)
+	r.inNewcomers = t.newcomers.PushBack(r)
 	return r
 }
 

@@ -145,12 +145,12 @@ type Tunnel struct {
 	routes  map[netip.Addr]*route
 	opening map[netip.AddrPort]*route // peers not yet heard from
 	addedAt map[netip.AddrPort]*route
-	// wanted lists the routes without a peer, and holding those with held packets, oldest first.
-	wanted, holding list.List
-	heldBytes       int
-	excess          int    // of all shares
-	splits          uint16 // numbers the packets that are sent in pieces
-	pings           map[uint64]ping
+	// wanted lists the routes without a peer, holding those with held packets, and newcomers the peers that Room counts, oldest first.
+	wanted, holding, newcomers list.List
+	heldBytes                  int
+	excess                     int    // of all shares
+	splits                     uint16 // numbers the packets that are sent in pieces
+	pings                      map[uint64]ping
 	// unheard counts the contacts that were made again because nothing came of them, since any initiation arrived.
 	unheard   int
 	unheardAt time.Time
