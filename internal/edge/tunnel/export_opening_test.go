@@ -17,3 +17,19 @@ func (t *Tunnel) HoldResponses() (release func()) {
 	}
 	return func() { close(released) }
 }
+
+// HoldRecords does so for the backlog in which peers are prepared.
+func (t *Tunnel) HoldRecords() (release func()) {
+	released := make(chan struct{})
+	t.records.add(func() { <-released })
+	return func() { close(released) }
+}
+
+// Waiting counts the tasks of both backlogs.
+func (t *Tunnel) Waiting() int { return t.records.len() + t.responses.len() }
+
+func (t *Tunnel) Newcomers() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.newcomers.Len()
+}
