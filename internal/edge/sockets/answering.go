@@ -13,7 +13,7 @@ import (
 )
 
 // A caller is remembered for at least answerWithin, unless more than maxCallers follow it.
-const answerWithin, maxCallers = 5 * time.Second, 4096
+const answerWithin, maxCallers = 5 * time.Second, 1 << 15
 
 // An answering socket listens on all of the host's addresses, and sends to each recent caller from the one that it called.
 // Linux would choose by route, and the caller, its NAT or its firewall would take the answer for a stranger's.

@@ -22,7 +22,7 @@ const (
 // Confirms go first, since they end work that has been paid for. New Calls come next.
 type queue struct {
 	confirms waitingConfirms
-	calls    waitingCalls
+	calls    newCalls
 	// repeats are Calls that have had a reply, and now want one through another relay. They get only the time that is left over.
 	repeats waitingCalls
 
@@ -74,18 +74,18 @@ func (m *Meetings) serveBatch(most int) int {
 		m.serveConfirms(batch)
 		return len(batch)
 	}
-	batch := m.nextCalls(&q.calls, min(most, m.roomForAnswers()))
+	batch := m.nextCalls(q.calls.next, min(most, m.roomForAnswers()))
 	if len(batch) == 0 && !m.busy() {
-		batch = m.nextCalls(&q.repeats, 1)
+		batch = m.nextCalls(q.repeats.next, 1)
 	}
 	m.serveCalls(batch)
 	return len(batch)
 }
 
 // nextCalls picks one copy of each: the one that came directly, whose reply needs no seal, or else the latest. Its others become repeats.
-func (m *Meetings) nextCalls(from *waitingCalls, most int) (batch []arrival) {
+func (m *Meetings) nextCalls(next func(now time.Duration) []arrival, most int) (batch []arrival) {
 	for now := m.Uptime(); len(batch) < most; {
-		copies := from.next(now)
+		copies := next(now)
 		if len(copies) == 0 {
 			break
 		}
@@ -114,7 +114,7 @@ func (m *Meetings) roomForAnswers() int {
 	if tunnel, knows := m.cfg.Tunnel.(pacer); knows {
 		room = min(room, tunnel.Room()-q.awaited)
 	}
-	if room <= 0 && !q.waking && len(q.calls.order) > 0 {
+	if room <= 0 && !q.waking && !q.calls.empty() {
 		q.waking = true
 		m.After(2*turn, func() {
 			q.waking = false

@@ -2,6 +2,7 @@ package meet_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,5 +63,22 @@ func TestACalleeAnswersOnlyAsManyAsItsTunnelHasRoomForAndTheRestUnasked(t *testi
 		if r.world.Run(50 * time.Millisecond); len(r.answers) != room {
 			t.Errorf("with room for %d it has answered %d", room, len(r.answers))
 		}
+	}
+}
+
+// A revoked machine still has a roster, and so can make Calls in any member's name.
+func TestAFloodOfCallsFromOneAddressKeepsNoOtherCallerOut(t *testing.T) {
+	r := newReception(t)
+	r.room = 100
+	thief, honest := r.caller("127.0.0.2"), r.caller("127.0.0.3")
+	var calls []greeting.ID
+	for i := range 12000 { // ten times what the callee answers
+		if thief(); i%1000 == 0 && i < 10000 {
+			calls = append(calls, honest())
+		}
+		r.world.Run(200 * time.Microsecond)
+	}
+	if i := slices.IndexFunc(calls, func(id greeting.ID) bool { return !r.answers[id] }); i >= 0 {
+		t.Errorf("honest Call %d has no Answer", i)
 	}
 }
