@@ -113,12 +113,15 @@ func New(env node.Env, cfg Config) *Ends {
 // Address returns what to dial for the machine in the slot callee, through the relay in another slot.
 func Address(relay, callee uint32) string { return fmt.Sprintf(addressFormat, relay, callee) }
 
+// IsAddress reports whether Address has made what is to be dialled.
+func IsAddress(address string) bool { return strings.HasPrefix(address, addressPrefix) }
+
 // IsNested reports whether an open link runs through a relay.
 func IsNested(link node.Link) bool { return lane.IsStandIn(link.Local()) }
 
 // Dial implements node.Env. The caller must check whom a link through a relay has reached.
 func (s *Ends) Dial(address string, peer trust.PublicKey, h node.Handler) node.Link {
-	if !strings.HasPrefix(address, addressPrefix) {
+	if !IsAddress(address) {
 		return s.Env.Dial(address, peer, h)
 	}
 	var slot, callee uint32

@@ -128,7 +128,7 @@ func (m *Meetings) forgetAnswers() {
 // Rung takes a Call that a relay has brought.
 func (m *Meetings) Rung(r *wire.DatagramRing, relay trust.Relay) {
 	if r.Ticket != 0 && greeting.IsCall(r.Call) {
-		m.called(arrival{call: r.Call, at: m.Uptime(), ring: r, relay: relay})
+		m.called(arrival{call: r.Call, at: m.Arrived(), ring: r, relay: relay})
 	}
 }
 
@@ -214,7 +214,7 @@ func (m *Meetings) answerRing(in arrival, response []byte, a *answer) {
 	switch {
 	case a != nil && (onLink || m.doubtsUDP(a.rounds-1, a.at)):
 		link = m.linkInTurn(in.relay, &a.nextDialAt, onLink)
-	case a == nil && (onLink || greeting.ReasonIn(response) != greeting.Behind && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
+	case a == nil && (onLink || !m.behind.holds(greeting.IDOf(in.call)) && m.Uptime() >= m.udp.worksUntil): // its caller is about to dial in any case
 		link = m.linkTo(in.relay)
 	}
 	request := a.sealedFor(in)
@@ -269,8 +269,7 @@ func (m *Meetings) respond(from arrival) (decline []byte, a *answer, write func(
 		if !waits || !m.cfg.Gate.CatchesUp(in.Caller.Slot, in.Caller.Since) {
 			return in.Decline(greeting.UseLink), nil, nil
 		}
-		m.hold(from, in.Caller)
-		return in.Decline(greeting.Behind), nil, nil
+		return in.Decline(m.hold(from, in.Caller)), nil, nil
 	}
 	a = &answer{caller: in.Caller.Slot, shown: m.fingerprint, at: m.Uptime()}
 	m.keep(id, a)

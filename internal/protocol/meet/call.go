@@ -18,8 +18,8 @@ const (
 	resendAfter = 200 * time.Millisecond
 	// A Call's deadline lies between these, by how long recent answers took. The rest of 5 s is enough for another attempt.
 	shortestLead, longestLead = 1500 * time.Millisecond, 2 * time.Second
-	// busyLead is how long a callee that says it is busy can put the deadline off. A relay could forge that word, and so gets only longestLead.
-	busyLead = 10 * time.Second
+	// wordLife is how long the callee's last word holds, and an Answer that cannot be judged is kept. It outlasts the pause between two copies.
+	wordLife = 2 * longestLead
 )
 
 var errRefused = errors.New("the peer did not let this machine in")
@@ -37,19 +37,44 @@ type Callee struct {
 	Sought bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
 	Claim func(roundTrip time.Duration) bool
-	// Hurry is called when the Call has a reason for a link, or its Lead has been cut short. A Call for Keep needs none.
+	// Hurry, if set, is called when the Call comes to have a reason for a link.
 	Hurry func()
-	// Done is called once, unless the Call is cancelled. The session is nil if the Call has failed.
+	// Done is called once both ends have let the other in. Until then the Call goes on, unless it is cancelled.
 	Done func(*Session)
 }
 
-// A callState is where a Call stands. It goes back to calling, with a new handshake, if either credential changes or a Confirm's path is dead.
+// An Obstacle is what a Call last met. Each word of the callee's replaces it, so none is final.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	// Silence says that the callee has not spoken lately. A relay's refusal is no word of the callee's.
+	Silence Obstacle = iota
+	// Slowness is anything that time will mend: the callee is busy, or one end's depot is bringing it the other's entry.
+	Slowness
+	// Declined says that the callee wants a link, since it lacks this machine's entry or refuses it.
+	Declined
+	// Unjudged says that this machine lacks the callee's entry and its depot does not bring that, or that it refuses the callee.
+	Unjudged
+)
+
+// A word is the latest that the callee has said, or that this machine has made of its Answer.
+type word struct {
+	obstacle Obstacle
+	// It is only Slowness before from, and is forgotten at until.
+	from, until time.Duration
+	// route is what to dial to reach the callee by the way on which it spoke, and direct says that no relay lies on that.
+	route  string
+	direct bool
+}
+
+// A callState is where a Call stands. It goes back to calling, with a new handshake, if either credential changes, or if a Confirm is refused or gets no reply.
 type callState uint8
 
 const (
 	// calling repeats the Call until an Answer comes.
 	calling callState = iota
-	// judging holds an Answer, and sends nothing, while this machine catches up with the callee.
+	// judging holds an Answer, and sends nothing, until this machine can let the callee in.
 	judging
 	// confirming has let the callee in, and repeats the Confirm until the callee gives its verdict.
 	confirming
@@ -75,10 +100,9 @@ type Call struct {
 	// The present datagram was first sent at sentAt. The timer sends it again after wait.
 	began, sentAt, wait, deadline time.Duration
 	timer                         node.Timer
-	// heard says that the callee or a relay has answered, and referred that one of them, or this machine's gate, has given a reason for a link.
-	heard, referred bool
-	// calleeBehind says that the callee has declined for want of this machine's credential.
-	calleeBehind bool
+	word                          word
+	// confirms counts the handshakes that have got that far.
+	confirms int
 }
 
 // Call begins a contact. It returns nil if this machine or the roster allows none.
@@ -133,25 +157,23 @@ func (c *Call) Lead() time.Duration {
 	return max(0, c.deadline-c.m.Uptime())
 }
 
-// Referred reports whether the Call has met something that datagrams do not settle, such as a refusal. Silence is no such thing.
-func (c *Call) Referred() bool { return c != nil && c.referred }
-
-// Present reports whether the callee has lately spoken at its own address. Nobody need then ring it, or look for it.
-func (c *Call) Present() bool { return c != nil && c.m.Uptime() < c.route.presentUntil }
-
-// Relayed reports whether some relay has the Call in hand. Silence then says nothing of where the callee is.
-func (c *Call) Relayed() bool {
-	return c != nil && c.state != over && slices.ContainsFunc(c.route.asked, (*asked).working)
+// Obstacle returns what stands in the Call's way, and the address at which a link would reach the callee. A nil Call has met Silence.
+func (c *Call) Obstacle() (obstacle Obstacle, route string) {
+	if c == nil || c.m.Uptime() >= c.word.until {
+		return Silence, ""
+	}
+	if c.m.Uptime() < c.word.from {
+		return Slowness, c.word.route
+	}
+	return c.word.obstacle, c.word.route
 }
 
-// CalleeBehind reports whether the callee has said that its head lacks this machine's credential.
-func (c *Call) CalleeBehind() bool { return c != nil && c.calleeBehind }
+// present reports whether the callee has lately spoken at its own address. Nobody need then ring it.
+func (c *Call) present() bool { return c.word.direct && c.m.Uptime() < c.word.until }
 
-// Yield says that the owner has dialled a link. The Call still takes a late Answer.
-func (c *Call) Yield() {
-	if c != nil {
-		c.referred = true
-	}
+// ReachesRelay reports whether some relay has replied. Silence is then the callee's, and says nothing of this machine's datagrams.
+func (c *Call) ReachesRelay() bool {
+	return c != nil && slices.ContainsFunc(c.route.asked, func(a *asked) bool { return a.arrived })
 }
 
 // Alone reports whether nothing at all has answered the Call, not even a relay, although a link to one has had its time.
@@ -165,8 +187,8 @@ func (c *Call) Alone() bool {
 	return len(c.route.asked) == 0 || slices.ContainsFunc(c.route.asked, overdue) && !slices.ContainsFunc(c.route.asked, opened)
 }
 
-// Unheard reports whether the Call was made, and has had no answer. Word that a relay is ringing is none.
-func (c *Call) Unheard() bool { return c != nil && !c.heard }
+// Unheard reports whether the Call was made, and the callee has never spoken.
+func (c *Call) Unheard() bool { return c != nil && c.word.until == 0 }
 
 // Cancel ends the Call, and leaves any peer that it has made. It does nothing to a Call that is nil or over.
 func (c *Call) Cancel() {
@@ -177,12 +199,15 @@ func (c *Call) Cancel() {
 	}
 }
 
-// giveUp tells the owner in a later callback, since the cause may be the owner's own removal of the peer.
-func (c *Call) giveUp() {
-	if c.state != over {
-		c.Cancel()
-		c.m.After(0, func() { c.callee.Done(nil) })
-	}
+// retry follows the end of a session that the callee has not accepted, as for a refusal or a new key.
+func (c *Call) retry() {
+	c.endHandshake()
+	c.state, c.route, c.timer = calling, route{}, c.m.After(c.backedOff(resendAfter)-resendAfter, c.begin)
+}
+
+// backedOff doubles a wait for each Confirm after the first, so that a callee which is slow or refuses gets ever fewer handshakes.
+func (c *Call) backedOff(wait time.Duration) time.Duration {
+	return wait << min(max(0, c.confirms-1), maxDoublings)
 }
 
 // review follows a change of the machine's view.
@@ -225,17 +250,10 @@ func (c *Call) transmit() {
 	}
 }
 
-// resend goes on past the deadline, unless the owner has been given a reason to try another way.
-// A callee that is behind is called again even then, since it may catch up long before a link opens.
 func (c *Call) resend() {
 	m, now := c.m, c.m.Uptime()
-	late, awaitsCallee := now >= c.deadline, c.state == calling && c.calleeBehind
-	switch {
-	case late && (c.callee.Keep || c.referred && !awaitsCallee || m.soleWay() && c.state == confirming):
-		return
-	case late && c.state == confirming && c.session.second:
-		c.referred = true
-		c.callee.Hurry()
+	switch late := now >= c.deadline; {
+	case late && c.callee.Keep:
 		return
 	case late && c.state == confirming:
 		c.begin()
@@ -260,10 +278,9 @@ func (c *Call) take(from way, datagram []byte) {
 		c.takeReply(from, datagram)
 	case c.state != calling || from.link != nil:
 	case kind == lane.Decline:
-		reason, direct := c.outgoing.ReadDecline(datagram), slices.Contains(c.route.addresses, from.From)
-		if reason != 0 || c.m.soleWay() && direct {
+		if reason := c.outgoing.ReadDecline(datagram); slices.Contains(c.route.addresses, from.From) && (reason != 0 || c.m.soleWay()) {
 			c.route.hasUDP = true
-			c.declined(reason, direct)
+			c.declined(reason, word{route: from.From.String(), direct: true})
 		}
 	case kind == lane.Answer && slices.Contains(c.route.addresses, from.From):
 		c.answered(datagram, func(s *Session) {
@@ -277,42 +294,37 @@ func (c *Call) take(from way, datagram []byte) {
 	}
 }
 
-func (c *Call) hear() {
-	c.heard, c.m.resentUntil = true, c.m.resentUntil-resentLife
+// hear takes up a word, and tells the owner if that is a reason for a link.
+func (c *Call) hear(w word) {
+	before, _ := c.Obstacle()
+	w.until = c.m.Uptime() + wordLife
+	c.word = w
+	if after, _ := c.Obstacle(); before <= Slowness && after > Slowness && c.callee.Hurry != nil {
+		c.callee.Hurry()
+	}
 }
 
 // declined takes the callee's reason. That is zero if the Decline cannot be read, since the two disagree on the callee's fingerprint.
-func (c *Call) declined(reason greeting.Reason, direct bool) {
-	until, now := c.began+longestLead, c.m.Uptime()
-	if direct {
-		until = c.began + busyLead
-	}
-	if direct && reason != 0 {
-		c.route.presentUntil = now + 2*longestLead
-	}
-	switch c.hear(); {
-	case reason == greeting.Busy && now >= until: // a link would only make it busier
-	case reason == greeting.Busy:
-		least, most := resendAfter/2, min(resendAfter+now-c.began, longestLead/2)
-		if direct { // the callee answers its queue unasked, and each copy takes time from that
-			most = min(2*(resendAfter+now-c.began), longestLead)
-			least = most / 2
-		}
-		wait := node.Jitter(c.m, least, most)
-		c.sentAt, c.deadline = now+wait, min(now+wait+c.lead(), until)
-		c.timer.Stop()
-		c.timer = c.m.After(wait, c.send)
-	case reason == greeting.Behind, reason == 0 && c.m.cfg.Gate.CatchesUp(c.callee.Slot, 0):
-		// Whichever end is behind has until the deadline. The callee answers unasked, so copies only make up for a loss.
-		c.referred, c.route.trip = true, cmp.Or(c.route.trip, now-c.sentAt)
-		c.wait, c.calleeBehind = max(c.wait, 2*resendAfter), reason == greeting.Behind
-		c.timer.Stop()
-		c.timer = c.m.After(c.wait, c.resend)
+// A callee that is busy or behind answers unasked, so further copies only make up for a loss.
+func (c *Call) declined(reason greeting.Reason, w word) {
+	m, slot := c.m, c.callee.Slot
+	m.resentUntil -= resentLife
+	c.route.trip, c.wait = cmp.Or(c.route.trip, m.Uptime()-c.sentAt), max(c.wait, 2*resendAfter)
+	wait := c.wait
+	switch w.obstacle = Slowness; {
+	case reason == greeting.Busy && w.direct:
+		wait = node.Jitter(m, longestLead/2, longestLead)
+	case reason == greeting.Busy, reason == 0 && m.awaits(slot, 0):
+	case reason == 0:
+		w.obstacle = Unjudged
+	case reason == greeting.Behind: // a callee of 0.10.0 says so at once, before its depot has had any time
+		w.obstacle, w.from = Declined, c.deadline
 	default:
-		c.referred = true
-		c.Cancel()
-		c.callee.Done(nil) // at once, since a timer would wait behind any blocks that are to be replayed
+		w.obstacle = Declined
 	}
+	c.timer.Stop()
+	c.timer = m.After(wait, c.resend)
+	c.hear(w)
 }
 
 // answered takes an Answer. Route gives the new session the path on which that came.
@@ -322,40 +334,53 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	if channel == nil || theirs.Credential.Slot != c.callee.Slot {
 		return
 	}
-	c.hear()
+	m.resentUntil -= resentLife
 	took := cmp.Or(c.route.trip, max(0, m.Uptime()-c.sentAt))
 	m.roundTrip = (cmp.Or(m.roundTrip, took) + took) / 2
 	s := m.newSession(theirs, channel, took)
-	s.Caller, s.Keep, s.record, s.second = true, c.callee.Keep, c.record, c.session != nil
+	s.Caller, s.Keep, s.record = true, c.callee.Keep, c.record
 	route(s)
 	c.state, c.session = judging, s
 	c.judge()
 }
 
-// judge lets the callee in if it passes the gate, and waits if that may only be for want of a newer head.
+// judge lets the callee in if it passes the gate. Otherwise it holds the Answer, and tries again at each new view.
 func (c *Call) judge() {
-	m, s := c.m, c.session
+	m, s, now := c.m, c.session, c.m.Uptime()
 	c.timer.Stop()
-	own, admit := m.cfg.Gate.Greeting(), m.judge(s.Theirs, c.began, m.Uptime()-c.seekingSince())
-	if own != nil && admit == nil && m.cfg.Gate.CatchesUp(s.slot(), c.neededHeight()) {
-		c.referred = true
+	own, admit := m.cfg.Gate.Greeting(), m.judge(s.Theirs, c.began, now-c.seekingSince())
+	w := word{obstacle: Slowness, route: s.LinkAddress()}
+	if own == nil || admit == nil && !m.awaits(s.slot(), c.neededHeight()) {
+		w.obstacle = Unjudged
+	}
+	switch {
+	case own != nil && admit != nil && (c.callee.Claim == nil || c.callee.Claim(s.RoundTrip)):
+		c.hear(w)
+		c.sendConfirm(own, admit)
+	case c.state == over: // Claim has found that none is needed
+	case now-s.began >= wordLife:
+		c.begin()
+	default:
 		c.timer = m.After(resendAfter, c.judge) // which asks the depot again
-		return
+		c.hear(w)
 	}
-	if own == nil || admit == nil || c.callee.Claim != nil && !c.callee.Claim(s.RoundTrip) {
-		c.referred = true
-		c.giveUp()
-		return
-	}
-	now := m.Uptime()
+}
+
+func (c *Call) sendConfirm(own *greeting.Greeting, admit func(*Session) error) {
+	s, now := c.session, c.m.Uptime()
 	own.Relayed, own.Keep = s.relayed(), s.Keep
-	c.state, c.confirm, s.began, c.referred = confirming, s.channel.Confirm(own), now, false
-	c.sentAt, c.deadline = now, max(c.deadline, now+2*c.pause())
+	c.state, c.confirm, s.began = confirming, s.channel.Confirm(own), now
+	c.confirms++
+	c.sentAt, c.deadline = now, max(c.deadline, now+c.backedOff(2*c.pause()))
 	c.send()
-	if admit(s) != nil {
-		c.referred = true
-		c.giveUp()
+	if admit(s) != nil && c.state == confirming {
+		c.retry()
 	}
+}
+
+// awaits asks the depot for a slot's entry, and reports whether that is all that is to be done.
+func (m *Meetings) awaits(slot uint32, height uint64) bool {
+	return m.cfg.Gate.CatchesUp(slot, height) && !m.cfg.Gate.Stranded(slot)
 }
 
 // seekingSince returns when the machine began to ask for the callee's entry. That is the Call's start if it knew then that it lacked one.
@@ -369,7 +394,11 @@ func (c *Call) seekingSince() time.Duration {
 // neededHeight returns a height at which the log has the credential in the Answer, as far as the caller can tell.
 func (c *Call) neededHeight() uint64 {
 	head, theirs := c.m.cfg.Head(), c.session.Theirs
-	if head.Entry(c.callee.Slot).Fingerprint == c.called && theirs.Credential.Fingerprint() != c.called { // the callee has replaced that one
+	switch entry := head.Entry(c.callee.Slot); {
+	case entry.Standing.Suspended():
+	case entry.Fingerprint == theirs.Credential.Fingerprint():
+		return 0
+	case entry.Fingerprint == c.called: // the callee has replaced that one
 		return max(theirs.Summary.Height, head.At(c.callee.Slot).Height()+1)
 	}
 	return theirs.Summary.Height
@@ -377,15 +406,16 @@ func (c *Call) neededHeight() uint64 {
 
 // settle takes the callee's verdict.
 func (c *Call) settle(accepted bool) {
-	c.referred = !accepted
 	switch {
 	case accepted:
 		c.Cancel()
 		c.session.accept()
 		c.callee.Done(c.session)
 	case c.callee.Keep:
+		c.Cancel()
 		c.m.Release(c.callee.Slot)
 	default:
 		c.m.cfg.Gate.Lost(c.callee.Slot, errRefused)
+		c.hear(word{obstacle: Declined, route: c.session.LinkAddress()})
 	}
 }

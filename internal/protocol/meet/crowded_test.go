@@ -69,7 +69,6 @@ func TestACalleeThatIsBehindIsCalledAgainAfterTheDeadline(t *testing.T) {
 	call := p.call()
 	p.meetings.Take(lane.Origin{From: farEnd}, p.other.ReadCall(p.sent[0], p.theirs.Fingerprint()).Decline(greeting.Behind), func() {})
 	p.world.Run(call.Lead())
-	call.Yield()
 	before := len(p.sent)
 	p.world.Run(3500 * time.Millisecond)
 	if copies := len(p.sent) - before; copies < 1 || copies > 5 {

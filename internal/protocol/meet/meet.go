@@ -53,6 +53,8 @@ type Gate interface {
 	// CatchesUp asks the machine's depot for the entry that a slot has at a height, or for any that it knows itself to lack if that is zero.
 	// It reports false if the machine has no such source, or if waiting would change no verdict.
 	CatchesUp(slot uint32, height uint64) bool
+	// Stranded, which follows that, reports whether the depot has had its time. Only a link to the other end can then bring the entry.
+	Stranded(slot uint32) bool
 	// Judge runs the gate on a machine that has proved its identity key. It returns nil if the machine
 	// fails. Otherwise admit, which must be called at once, makes it a peer and calls Use.
 	Judge(theirs *trust.Credential, waited time.Duration) (admit func(*Session) error)
@@ -77,6 +79,8 @@ type Config struct {
 	DialRelay func(trust.Relay, circuit.RelayHandler) *circuit.Dial
 	// Answered, if set, is told that another machine has answered a datagram which left at an uptime.
 	Answered func(sentAt time.Duration)
+	// Refused, if set, gets a credential that a relay says it has refused a callee for. Nothing has checked it.
+	Refused func(*trust.Credential)
 	// OnMesh, if set, reports whether the host routes an IP address into the tunnel.
 	OnMesh func(netip.Addr) bool
 }
@@ -100,7 +104,9 @@ type Meetings struct {
 	// reviewing says that a review of the waiting contacts is posted.
 	reviewing bool
 
-	udp udpRecord
+	// serving has the relays that the last Review found.
+	serving []trust.Relay
+	udp     udpRecord
 	// links are by the relay's slot, and carried brings them the tunnel's traffic.
 	links   map[uint32]*relayLink
 	carried circuit.Queue
@@ -128,7 +134,7 @@ func New(env node.Env, cfg Config) *Meetings {
 func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
 	m.Env.AcceptProbes(func(from netip.AddrPort, probe []byte) {
 		if len(probe) == greeting.CallSize && lane.TypeOf(probe) == lane.Call && lane.TagOf(probe) == 0 {
-			m.called(arrival{call: slices.Clone(probe), at: m.Uptime(), from: from})
+			m.called(arrival{call: slices.Clone(probe), at: m.Arrived(), from: from})
 		} else {
 			other(from, probe)
 		}
@@ -138,9 +144,9 @@ func (m *Meetings) AcceptProbes(other func(from netip.AddrPort, probe []byte)) {
 // Hand is Take for the tunnel's goroutines. A Confirm joins the queue at once, or later Calls would pass it while the machine is behind.
 func (m *Meetings) Hand(from lane.Origin, datagram []byte, done func()) {
 	if lane.TypeOf(datagram) != lane.Confirm {
-		m.Post(func() { m.Take(from, datagram, done) })
+		m.PostLast(func() { m.Take(from, datagram, done) })
 	} else if m.queue.confirms.add(confirm{way{Origin: from}, datagram, done}) == 1 {
-		m.Post(m.serveWaiting)
+		m.PostLast(m.serveWaiting)
 	}
 }
 
@@ -197,12 +203,20 @@ func (m *Meetings) forCalls(visit func(*Call)) {
 func (m *Meetings) Review() {
 	if !m.reviewing && len(m.calling)+len(m.behind.held) > 0 {
 		m.reviewing = true
-		m.Post(func() { // not in the middle of a change of head
+		m.PostLast(func() { // not in the middle of a change of head
 			m.reviewing = false
 			m.forCalls((*Call).review)
 			m.reviewHeld()
 		})
 	}
+	serving := slices.DeleteFunc(slices.Clone(m.cfg.Head().Settings().Relays), func(r trust.Relay) bool {
+		_, serves := circuit.Named(m.cfg.Head(), r.Machine.Slot)
+		return !serves
+	})
+	if slices.EqualFunc(serving, m.serving, func(a, b trust.Relay) bool { return a.Machine == b.Machine }) {
+		return
+	}
+	m.serving = serving
 	lost := map[uint32]bool{}
 	for slot, s := range m.bySlot {
 		if via, relayed := s.via(); relayed {
@@ -238,8 +252,8 @@ func (m *Meetings) Release(slot uint32) {
 		s.timer.Stop()
 		m.publish(slot)
 	}
-	if c := m.calling[slot]; c != nil && c.session == s {
-		c.giveUp()
+	if c := m.calling[slot]; c != nil && c.session == s && c.state == confirming {
+		c.retry()
 	}
 }
 

@@ -12,8 +12,7 @@ func (m *Meetings) Moved() {
 		m.links[slot].close()
 	}
 	m.forCalls(func(c *Call) {
-		if c.state == calling {
-			c.referred = false
+		if c.state != confirming {
 			c.begin()
 		}
 	})

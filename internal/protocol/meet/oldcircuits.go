@@ -104,10 +104,6 @@ func (m *Meetings) leave(slot uint32, patience time.Duration, release func()) {
 	m.Release(slot)
 	m.Call(Callee{Slot: slot, Keep: true, Addresses: func() []netip.AddrPort { return nil },
 		Claim: func(time.Duration) bool { return !m.Has(slot) }, // the peer's own call may have been quicker
-		Done: func(s *Session) {
-			if s != nil {
-				next()
-			}
-		},
+		Done:  func(*Session) { next() },
 	})
 }

@@ -113,8 +113,8 @@ func TestACallerThatIsToldBusyAsksLessAndLessOften(t *testing.T) {
 	call := meetings.Call(meet.Callee{Slot: callee.Slot, Addresses: func() []netip.AddrPort { return []netip.AddrPort{address} }})
 	w.Run(3 * time.Second)
 	copies = 0
-	if w.Run(6 * time.Second); copies < 3 || copies > 6 || call.Lead() == 0 {
-		t.Errorf("in 6 s it sent %d copies, and it will wait for %v more", copies, call.Lead())
+	if w.Run(6 * time.Second); copies < 3 || copies > 6 || obstacleOf(call) != meet.Slowness {
+		t.Errorf("in 6 s it sent %d copies, and its obstacle is %d", copies, obstacleOf(call))
 	}
 }
 

@@ -30,8 +30,6 @@ type route struct {
 	hasUDP bool
 	// crowded says that a relay has had no time to open a request.
 	crowded bool
-	// presentUntil follows the callee's last word from its own address.
-	presentUntil time.Duration
 	// link leads to the last relay that was asked on one, and has had its time at nextDialAt.
 	link       *relayLink
 	nextDialAt time.Duration
@@ -48,8 +46,8 @@ type asked struct {
 	at    time.Duration
 	// request is sent again as it is for longestLead, so that the relay knows a copy without opening it.
 	request []byte
-	// arrived says that the relay has got the request, ringing that it has served it, and refused that it would not.
-	arrived, ringing, refused bool
+	// arrived says that the relay has got the request, and refused that it will not ring the callee.
+	arrived, refused bool
 }
 
 func (a *asked) working() bool { return a.arrived && !a.refused }
@@ -75,7 +73,7 @@ func (c *Call) sendCall() {
 	}
 	onlyRelays := len(r.untried) > 0 && (c.callee.Keep || c.callee.LinksOnly || c.record.holds(m.Uptime()))
 	switch {
-	case c.callee.LinksOnly, !onlyRelays && (c.Present() || r.copies == 1 && c.looksDirect()):
+	case c.callee.LinksOnly, !onlyRelays && (c.present() || r.copies == 1 && c.looksDirect()):
 		relays = 0
 	case r.copies >= circuit.PerDepot && !c.callee.Keep && c.Lead() > 0:
 		relays = 2
@@ -137,17 +135,9 @@ func (c *Call) askByLink() {
 	c.ask(r.link.relay, r.link)
 }
 
-// linkFailed turns to the next relay at once. A relay of 0.9.1 hangs up, and serves the machine only on a circuit.
-// Any other relay is down or overloaded, and a circuit through it would do no better.
+// linkFailed turns to the next relay at once.
 func (c *Call) linkFailed(l *relayLink) {
-	i := slices.IndexFunc(c.route.asked, func(a *asked) bool { return a.link == l })
-	if i < 0 || c.state != calling {
-		return
-	}
-	if !c.m.cfg.Head().Settings().OldAgentsEnded {
-		c.refusedBy(c.route.asked[i])
-	}
-	if c.state == calling && len(c.route.untriedByLink) > 0 {
+	if c.state == calling && len(c.route.untriedByLink) > 0 && slices.ContainsFunc(c.route.asked, func(a *asked) bool { return a.link == l }) {
 		c.route.nextDialAt = 0
 		c.askByLink()
 	}
@@ -244,18 +234,17 @@ func (c *Call) replied(a *asked, path relayPath, reply *greeting.Reply) {
 			}
 		}
 	case reply.IsRinging():
-		a.ringing = true
-	case len(reply.Datagram) == 0 && a.ringing:
-		c.referred = true
-	case len(reply.Datagram) == 0:
-		c.hear()
-		c.refusedBy(a)
+	case len(reply.Datagram) == 0, reply.Refused() != nil:
+		a.refused = true
+		if k := reply.Refused(); k != nil && k.Slot == c.callee.Slot && c.m.cfg.Refused != nil {
+			c.m.cfg.Refused(k)
+		}
 	default:
 		if c.sentAt = max(c.sentAt, a.at); a.link != nil { // the waits for other relays and for a dial are no part of the round trip
 			c.sentAt = max(c.sentAt, a.link.openedAt)
 		}
 		if path.tag == 0 {
-			c.declined(c.outgoing.ReadDecline(reply.Datagram), false)
+			c.declined(c.outgoing.ReadDecline(reply.Datagram), word{route: circuit.Address(a.relay.Machine.Slot, c.callee.Slot)})
 			return
 		}
 		c.answered(reply.Datagram, func(s *Session) {
@@ -264,21 +253,6 @@ func (c *Call) replied(a *asked, path relayPath, reply *greeting.Reply) {
 				s.candidate = candidate{Origin: lane.Origin{From: reply.Callee}, trial: !s.held()}
 			}
 		})
-	}
-}
-
-// refusedBy ends the Call's lead once the depot's first relays have all refused it.
-func (c *Call) refusedBy(refuser *asked) {
-	refuser.refused, c.referred = true, true
-	refusers := map[uint32]bool{}
-	for _, a := range c.route.asked {
-		if a.refused {
-			refusers[a.relay.Machine.Slot] = true
-		}
-	}
-	if len(refusers) >= min(circuit.PerDepot, len(c.m.cfg.Head().Settings().Relays)) && c.callee.Hurry != nil {
-		c.deadline = min(c.deadline, max(c.m.Uptime(), c.began+2*c.pause())) // the callee may yet answer at its address
-		c.callee.Hurry()
 	}
 }
 

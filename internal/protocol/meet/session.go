@@ -41,8 +41,6 @@ type Session struct {
 	began time.Duration
 	// accepted says that both ends are known to have let the other in.
 	accepted bool
-	// second says that the same Call has had an Answer before.
-	second bool
 	// called is the caller's, if the callee answered there. Rings is the callee's.
 	called netip.AddrPort
 	rings  []ring

@@ -96,18 +96,47 @@ func TestACallThatIsOnlySlowGetsFewCopiesAndNoLink(t *testing.T) {
 	}
 }
 
-func TestABusyCalleeIsCalledAgainAndNotDialled(t *testing.T) {
+func (*slowCallee) Stranded(uint32) bool { return false }
+
+func obstacleOf(call *meet.Call) meet.Obstacle {
+	obstacle, _ := call.Obstacle()
+	return obstacle
+}
+
+// decline has the other machine decline the last Call.
+func (p *pair) decline(reason greeting.Reason) {
+	p.meetings.Take(lane.Origin{From: farEnd}, p.other.Decline(p.theirs.Fingerprint(), greeting.IDOf(p.sent[len(p.sent)-1]), reason), func() {})
+}
+
+func TestABusyCalleeIsCalledAgainAndNeverDialled(t *testing.T) {
 	p := newPair(t)
 	call := p.call()
-	for p.world.Elapsed() < time.Minute && call.Lead() > 0 {
-		for _, sent := range p.sent {
-			p.meetings.Take(lane.Origin{From: farEnd}, p.other.Decline(p.theirs.Fingerprint(), greeting.IDOf(sent), greeting.Busy), func() {})
+	for declined := 0; p.world.Elapsed() < time.Minute; p.world.Run(50 * time.Millisecond) {
+		if declined < len(p.sent) {
+			declined = len(p.sent)
+			p.decline(greeting.Busy)
 		}
-		p.sent = nil
-		p.world.Run(50 * time.Millisecond)
+		if obstacleOf(call) != meet.Slowness {
+			t.Fatalf("after %v the obstacle is %d", p.world.Elapsed(), obstacleOf(call))
+		}
 	}
-	if took := p.world.Elapsed(); took <= 5*time.Second || took > 10*time.Second {
-		t.Errorf("a link was due after %v", took)
+	if len(p.sent) < 30 || len(p.sent) > 60 {
+		t.Errorf("it sent %d copies in a minute", len(p.sent))
+	}
+}
+
+func TestNoWordOfTheCalleesIsFinal(t *testing.T) {
+	p := newPair(t)
+	call := p.call()
+	p.decline(greeting.UseLink)
+	if p.world.Run(time.Second); obstacleOf(call) != meet.Declined || len(p.sent) < 2 {
+		t.Fatalf("the obstacle is %d, after %d copies", obstacleOf(call), len(p.sent))
+	}
+	if p.decline(greeting.Busy); obstacleOf(call) != meet.Slowness {
+		t.Error("a callee that has become busy is still to be dialled")
+	}
+	if p.world.Run(5 * time.Second); obstacleOf(call) != meet.Silence {
+		t.Error("a callee that has gone still seems to be there")
 	}
 }
 
@@ -150,20 +179,20 @@ func TestACallForAForgottenFingerprintTurnsToALinkInOneRoundTrip(t *testing.T) {
 	call := p.call()
 	p.host.onProbe(farEnd, p.sent[0]) // the machine stands in for a callee with another fingerprint
 	p.meetings.Take(lane.Origin{From: netip.MustParseAddrPort("127.0.0.3:1")}, p.host.response, func() {})
-	if call.Lead() == 0 {
+	if obstacleOf(call) != meet.Silence {
 		t.Error("a Decline from another address ended the Call")
 	}
 	p.meetings.Take(lane.Origin{From: farEnd}, p.host.response, func() {})
-	if call.Lead() != 0 {
-		t.Errorf("the link has %v to wait", call.Lead())
+	if obstacle, route := call.Obstacle(); obstacle != meet.Unjudged || route != farEnd.String() {
+		t.Errorf("the obstacle is %d, at %q", obstacle, route)
 	}
 }
 
 func TestACalleesWishForALinkDoesNotWaitBehindTheCallersOtherWork(t *testing.T) {
 	p, told := newPair(t), false
-	call := p.meetings.Call(meet.Callee{Slot: p.theirs.Slot, Addresses: func() []netip.AddrPort { return []netip.AddrPort{farEnd} }, Done: func(*meet.Session) { told = true }})
+	call := p.meetings.Call(meet.Callee{Slot: p.theirs.Slot, Addresses: func() []netip.AddrPort { return []netip.AddrPort{farEnd} }, Hurry: func() { told = true }})
 	p.meetings.Take(lane.Origin{From: farEnd}, p.other.ReadCall(p.sent[0], p.theirs.Fingerprint()).Decline(greeting.UseLink), func() {})
-	if !told || !call.Referred() || p.call().Lead() == 0 {
+	if !told || obstacleOf(call) != meet.Declined || p.call().Lead() == 0 {
 		t.Error("the owner was not told at once, or the next Call has no lead")
 	}
 }

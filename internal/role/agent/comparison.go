@@ -54,7 +54,7 @@ func (a *Agent) compareAfter(wait time.Duration, s *meet.Session, lacks func() b
 	a.env.After(wait, func() {
 		switch {
 		case !lacks():
-		case a.feed.Supplied() && !a.feed.Downloading():
+		case a.starved():
 			answer(false)
 		case a.head.Entry(s.Theirs.Credential.Slot).Depot == a.head.Entry(a.ownSlot()).Depot:
 			answer(true)

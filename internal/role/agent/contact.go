@@ -12,6 +12,7 @@ import (
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
+	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/gate"
@@ -132,7 +133,7 @@ func (c *contact) Opened(link node.Link) {
 	} else {
 		c.agent.feed.Attach(link, feed.Patient)
 	}
-	if c.greeted && c.want.call.CalleeBehind() {
+	if obstacle, _ := c.want.call.Obstacle(); c.greeted && obstacle == meet.Declined {
 		c.proveOwn(c.agent.self.since-1, 0) // it has not said how far behind it is
 	}
 	c.advance()

@@ -41,6 +41,8 @@ func (w *want) parted() error {
 func (w *want) doubt(waits bool) {
 	a, now := w.agent, w.agent.env.Uptime()
 	if !w.doubting {
+		w.call.Cancel()
+		w.call = nil
 		w.doubting, w.dialAt = true, now+relay.DoubtAfter
 		a.env.After(relay.DoubtAfter/2, func() {
 			if w.parted() != nil {

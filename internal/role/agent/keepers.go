@@ -73,7 +73,7 @@ func (a inbound) tellWhere(link node.Link, slot uint32) {
 }
 
 // A search asks a slot's keepers whether its machine has moved. A full line looks the same as a machine
-// that has gone, so it asks by datagram, and dials only one that says so, or else, if no relay is ringing the machine, one that has not answered.
+// that has gone, so it asks by datagram, and dials only one that says so, or else, if no relay has answered either, one that has not answered.
 type search struct {
 	// holding said that they have a hint, and are yet to be dialled.
 	asked, holding   []uint32
@@ -98,7 +98,7 @@ func (w *want) askKeepers() {
 		}
 		s.again = min(s.again, now+announceInterval)
 		w.probeKeepers()
-	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && !w.call.Relayed() && a.relay.Afford(relay.LongShot):
+	case !s.visited && len(s.asked) > 0 && now-s.askedAt >= searchAfter && !w.call.ReachesRelay() && a.relay.Afford(relay.LongShot):
 		s.visited = true
 		w.fetchHint(s.asked[a.env.Rand().IntN(len(s.asked))])
 	case !s.fetched && now >= s.reprobeAt && now-w.began < wantLimit:

@@ -33,6 +33,7 @@ func (a *Agent) wrapMeetings() node.Env {
 		Shun:      func(relay uint32) { a.circuits.ShunRelay(relay) },
 		DialRelay: func(r trust.Relay, h circuit.RelayHandler) *circuit.Dial { return a.circuits.DialRelay(r, h) },
 		Answered:  a.answered,
+		Refused:   a.shownByRelay,
 		OnMesh:    a.cfg.OnMesh,
 	})
 	return a.meetings
@@ -54,28 +55,22 @@ func (w *want) callFirst() {
 		return
 	}
 	linksOnly := a.needsTLS(w.slot)
-	if linksOnly && a.fruitless(w.slot) > maxFruitless { // the callee may run 0.9.1, which ignores that wish
+	if linksOnly && a.fruitless(w.slot) > maxFruitless && !a.head.Settings().OldAgentsEnded { // the callee may run 0.9.1, which ignores that wish
 		return
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.addresses, LinksOnly: linksOnly, Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: w.called})
-}
-
-// needsLink reports whether a link, direct or through a relay, could do more than the want's call, whose deadline has come. After mere silence it
-// would only add to the load that has made the call slow. But a link may be the only way to an agent of 0.9.1.
-func (w *want) needsLink() bool {
-	return w.call == nil || w.call.Referred() || !w.agent.head.Entry(w.slot).Occupied() || !w.agent.head.Settings().OldAgentsEnded
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.undialled, LinksOnly: linksOnly, Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: a.met})
 }
 
 // lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.
 // A shorter silence shows nothing, since the machine's other calls may have used up its copies.
 func (w *want) lacksRelays() bool {
-	return (len(w.agent.head.Settings().Relays) == 0 && !w.call.Present() || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
+	return (len(w.agent.head.Settings().Relays) == 0 || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
 }
 
 // claim reports whether an answer to the want's call is to be confirmed. A Confirm begins
 // the session again at both ends, so none goes to a silent peer that has been heard since.
-// Nor does one go while that session is too young to have brought a reply, which takes two round trips. A link takes longer, and then decides.
+// Nor does one go while that session is too young to have brought a reply, which takes two round trips.
 func (w *want) claim(roundTrip time.Duration) bool {
 	w.endIfHeard()
 	if p := w.agent.peers.At(w.slot); p != nil && w.silentAt > 0 && w.agent.env.Uptime()-p.Contacted < 2*roundTrip+roundTrip/4 {
@@ -86,25 +81,14 @@ func (w *want) claim(roundTrip time.Duration) bool {
 
 // hangUpDials leaves the want to its call, and reports true, unless it has already sent a greeting on a link.
 func (w *want) hangUpDials() bool {
-	addresses := slices.SortedFunc(maps.Keys(w.contacts), netip.AddrPort.Compare)
-	if slices.ContainsFunc(addresses, func(address netip.AddrPort) bool { return w.contacts[address].greeted }) {
+	addresses := slices.Sorted(maps.Keys(w.contacts))
+	if slices.ContainsFunc(addresses, func(address string) bool { return w.contacts[address].greeted }) {
 		return false
 	}
 	for _, address := range addresses {
 		w.contacts[address].close(errUnconfirmed)
 	}
 	return true
-}
-
-func (w *want) called(s *meet.Session) {
-	if s != nil {
-		w.agent.met(s)
-		return
-	}
-	if !w.call.Referred() { // the peer was removed in mid-contact, as for a new key at either end
-		w.call = nil
-	}
-	w.plan()
 }
 
 // met follows a contact in datagrams, once this machine knows that both gates have passed.
@@ -144,7 +128,16 @@ func (g meetingGate) CatchesUp(slot uint32, height uint64) bool {
 	if a.ready() != nil || a.denied() != nil || a.lockOff {
 		return false
 	}
-	return a.catchesUp(slot, height) || !a.relay.Surveyed(trust.PublicKey{}) && (a.relay.SurveyUnderWay() || a.relay.Presence() != relay.Settled)
+	return a.catchesUp(slot, height) || a.surveying()
+}
+
+func (g meetingGate) Stranded(slot uint32) bool {
+	return !g.agent.surveying() && g.agent.stranded(slot)
+}
+
+// surveying reports whether the machine waits for a survey that will soon end by itself.
+func (a *Agent) surveying() bool {
+	return !a.relay.Surveyed(trust.PublicKey{}) && (a.relay.SurveyUnderWay() || a.relay.Presence() != relay.Settled)
 }
 
 // mayJudge gives a slot's newest page contactLinger to come. After that the machine goes by the entry that it has.
@@ -205,6 +198,14 @@ func (a *Agent) admit(s *meet.Session, given gate.Pass) error {
 func (g meetingGate) LinkWanted(s *meet.Session) { g.agent.linkToCompare(s) }
 
 func (g meetingGate) Lost(slot uint32, cause error) { g.agent.peers.Remove(slot, cause) }
+
+// undialled leaves out the addresses at which a link has taken over from a silent call. On a full line, copies would only queue in front of its handshake.
+func (w *want) undialled() []netip.AddrPort {
+	obstacle, _ := w.call.Obstacle()
+	return slices.DeleteFunc(w.addresses(), func(address netip.AddrPort) bool {
+		return obstacle == meet.Silence && w.contacts[address.String()] != nil
+	})
+}
 
 // addresses lists where the wanted machine may take links.
 func (w *want) addresses() (addresses []netip.AddrPort) {

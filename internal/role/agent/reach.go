@@ -10,6 +10,7 @@ import (
 
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/meet"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/relay"
@@ -50,7 +51,7 @@ type want struct {
 	began, until time.Duration
 	// silentAt is when the tunnel last said that the machine, a live peer, does not answer.
 	silentAt time.Duration
-	contacts map[netip.AddrPort]*contact
+	contacts map[string]*contact
 	// missed is set once a dial has come to nothing.
 	// busy says that the last was shed, so the machine is there.
 	missed, busy bool
@@ -207,7 +208,7 @@ func (a *Agent) wantFor(slot uint32, host roster.Host) (*want, error) {
 		a.relay.Stir(a.reconsider)
 		a.relay.HurrySurvey()
 	}
-	w := &want{agent: a, slot: slot, host: host, began: a.env.Uptime(), contacts: map[netip.AddrPort]*contact{}, pause: redialDelay}
+	w := &want{agent: a, slot: slot, host: host, began: a.env.Uptime(), contacts: map[string]*contact{}, pause: redialDelay}
 	return w, a.addWant(w)
 }
 
@@ -270,12 +271,18 @@ func (w *want) plan() {
 func (w *want) pursue() time.Duration {
 	a, now := w.agent, w.agent.env.Uptime()
 	w.callFirst()
-	if lead := w.call.Lead(); lead > 0 {
+	lead := w.call.Lead()
+	switch obstacle, route := w.call.Obstacle(); {
+	case obstacle == meet.Declined, obstacle == meet.Unjudged:
+		return w.consult(route)
+	case lead > 0:
 		return lead
+	case obstacle != meet.Silence:
+		return searchAfter / 3
 	}
-	needsLink := w.needsLink()
-	mayLink := needsLink || w.lacksRelays()
-	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy && !w.call.Present() {
+	blind := w.call == nil || !a.head.Entry(w.slot).Occupied() || !a.head.Settings().OldAgentsEnded // a link may be the only way to an agent of 0.9.1
+	mayLink := blind || w.lacksRelays()
+	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
 		}
@@ -287,8 +294,7 @@ func (w *want) pursue() time.Duration {
 	if !mayLink {
 		return searchAfter / 3
 	}
-	if needsLink || len(a.head.Settings().Relays) == 0 { // relays that are silent may only be overloaded, so the call goes on, and no circuit adds to their work
-		w.call.Yield()
+	if blind { // relays that are silent may only be overloaded, so no circuit adds to their work
 		w.planDetour()
 	}
 	if now >= w.dialAt {
@@ -298,6 +304,32 @@ func (w *want) pursue() time.Duration {
 		}
 	}
 	return min(w.dialAt-now, searchAfter/3, w.pursueDetour())
+}
+
+// consult opens one link, by the way on which the callee has spoken, and returns the time until it is to look again. The call goes on beside it.
+// While heads only wait for this machine's processor they may settle the matter, and a link would slow them.
+func (w *want) consult(route string) time.Duration {
+	a, now := w.agent, w.agent.env.Uptime()
+	if a.starved() {
+		return restStep
+	}
+	if now >= w.dialAt && w.dialOnce(route) {
+		w.dialAt, w.pause = now+node.Jitter(a.env, w.pause/2, w.pause), min(2*w.pause, lastRedialDelay)
+	}
+	return searchAfter / 3
+}
+
+// dialOnce reports false if there is no room for a dial that is not yet under way.
+func (w *want) dialOnce(address string) bool {
+	if w.contacts[address] == nil {
+		if !w.mayDial() {
+			return false
+		}
+		c := w.agent.newContact(w)
+		c.relayed, w.contacts[address] = circuit.IsAddress(address), c
+		c.dial(address)
+	}
+	return true
 }
 
 // dial reports whether there was room for it.
@@ -321,13 +353,8 @@ func (w *want) dial() bool {
 		a.feed.Seek()
 	}
 	for _, address := range w.addresses() {
-		if w.contacts[address] == nil && a.env.Uptime() >= w.detour.directAt {
-			if !w.mayDial() {
-				return false
-			}
-			c := a.newContact(w)
-			w.contacts[address] = c
-			c.dial(address.String())
+		if a.env.Uptime() >= w.detour.directAt && !w.dialOnce(address.String()) {
+			return false
 		}
 	}
 	return true

@@ -277,11 +277,7 @@ func (w *want) pursueDetour() time.Duration {
 		d.soonAt = now + max(nextRelayAfter, w.pause) // between rounds, it backs off as direct dials do
 		d.dueAt = d.soonAt
 	}
-	if address := relay.Addresses[0]; w.contacts[address] == nil && w.mayDial() {
-		c := a.newContact(w)
-		c.relayed, w.contacts[address] = true, c
-		c.dial(circuit.Address(relay.Machine.Slot, w.slot))
-	}
+	w.dialOnce(circuit.Address(relay.Machine.Slot, w.slot))
 	return directLead
 }
 

@@ -36,6 +36,7 @@ type wantRoom struct {
 	prunedAt     time.Duration
 	queue        wantQueue
 	nextLongShot time.Duration
+	shortfalls   shortfalls
 }
 
 func (r *wantRoom) noteFailure(slot uint32, now time.Duration) {
