@@ -23,6 +23,6 @@ In all 11, starting those servers with empty stores brought them together, with 
 | doubts-16: a lower budget takes no ticket away | [Two runs look the same](overtaken-denials.md#not-fixed-a-lower-budget-doubts-16). |
 | operator-2: a kept machine loses the thief's tags | The rules take them off in the removal's block, so it needs new rules. |
 | doubts-18: a machine that lost blocks reinstated while it was off | Its credential has a vouch that only the lost blocks had. Revoking and reinstating it again was tried, and is refused for that reason. It must join again. |
-| filter-1: `fleet` forgets refused calls | Agents would have to store them. The answer and the manual now say since when they count. |
+| filter-1: an agent's restart forgets refused calls | Agents would have to store them. [New rules or tags no longer do](bugs/bug-filter-1-trial-forgets-refused-calls.md). |
 | filter-2: a UDP stream that both ends began | To each end the other's packets look like answers. Callers would have to report too, in a new form that tells the two apart. |
 | filter-9: a cut-off machine keeps its DNS name | The roster does not say who vouched for a machine, so an agent learns that only in a contact. Revoking the machine frees the name. |

@@ -142,6 +142,9 @@ func TestA4TheCalleeCountsWhatRulesInTrialWouldRefuse(t *testing.T) {
 	if len(flows) != 1 || flows[0].Port != 53 || flows[0].Calls != scanned/100 || flows[0].Tags != peer.Terms.Peer.Tags || flows[0].Slot != 9 || others != scanned {
 		t.Errorf("the trial has %+v, and %d other calls", flows, others)
 	}
+	if flows, _ := a.Trial(&rules.Set{Mode: rules.Report}, rules.Machine{Depot: "elsewhere"}, 1); len(flows) != 1 || flows[0].Port != 53 {
+		t.Errorf("other rules that refuse it too have %+v", flows)
+	}
 	if flows, _ := a.Trial(new(rules.Set), peer.Terms.Own, 1); len(flows) > 0 {
 		t.Errorf("other rules have %+v", flows)
 	}

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,7 @@ type TrialFlow struct {
 	Slot   uint32
 	Quiet  time.Duration
 	latest time.Time
+	caller rules.Machine
 }
 
 type trialKey struct {
@@ -81,10 +83,10 @@ type trialKey struct {
 // Past maxTrialFlows, the half with the fewest calls is merged, so that a scan of ports hides no flow that goes on.
 const maxTrialFlows = 1024
 
-// A trial counts calls at the callee alone, so that a fleet's sum has each once. It begins again with new rules, or new tags of the machine's own.
+// A trial counts calls at the callee alone, so that a fleet's sum has each once. A flow stays until the rules allow its latest call.
 type trial struct {
+	// rules are those that were last asked about. Merged calls cannot be judged again, so their count begins again with other rules.
 	rules  *rules.Set
-	own    rules.Machine
 	flows  map[trialKey]TrialFlow
 	merged uint64
 }
@@ -93,8 +95,8 @@ func (t *trial) note(c Connection) {
 	if c.Caller != filter.In || c.Peer == nil {
 		return
 	}
-	if t.rules != c.Terms.Rules || t.own != c.Terms.Own {
-		*t = trial{rules: c.Terms.Rules, own: c.Terms.Own, flows: map[trialKey]TrialFlow{}}
+	if t.flows == nil {
+		t.rules, t.flows = c.Terms.Rules, map[trialKey]TrialFlow{}
 	}
 	if len(t.flows) == maxTrialFlows {
 		for _, rare := range t.busiestFirst()[maxTrialFlows/2:] {
@@ -103,7 +105,7 @@ func (t *trial) note(c Connection) {
 		}
 	}
 	key := trialKey{c.Terms.Peer.Tags, c.Protocol, c.Port}
-	t.flows[key] = TrialFlow{key, t.flows[key].Calls + 1, c.Peer.Slot, 0, time.Now()}
+	t.flows[key] = TrialFlow{key, t.flows[key].Calls + 1, c.Peer.Slot, 0, time.Now(), c.Terms.Peer}
 }
 
 func (t *trial) busiestFirst() (flows []TrialFlow) {
@@ -115,14 +117,15 @@ func (t *trial) busiestFirst() (flows []TrialFlow) {
 	return flows
 }
 
-// Trial returns the busiest flows to this machine that some rules would have refused while it had some tags, and counts the calls of the rest.
+// Trial returns the busiest flows to this machine that some rules would refuse while it has some tags, and counts the calls of the rest.
 func (t *Tunnel) Trial(set *rules.Set, own rules.Machine, most int) (flows []TrialFlow, otherCalls uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	trial := &t.guards.trial
-	if trial.rules != set || trial.own != own {
-		return nil, 0
+	if trial.rules != set {
+		trial.rules, trial.merged = set, 0
 	}
+	maps.DeleteFunc(trial.flows, func(key trialKey, f TrialFlow) bool { return set.Between(f.caller, own).Has(key.Protocol, key.Port) })
 	flows, otherCalls = trial.busiestFirst(), trial.merged
 	most = min(most, len(flows))
 	for _, rare := range flows[most:] {

@@ -39,7 +39,7 @@ func (a *app) printTrial(trial *control.Trial) {
 		trial.Version, trial.Answered, terminal.Count(trial.Machines, "machine"))
 	if len(trial.Flows) == 0 && trial.OtherCalls == 0 {
 		if trial.Answered > 0 {
-			a.say("They have had no such call, each since it last started, or got new rules or tags.")
+			a.say("They have had no such call, each since its agent last started.")
 		}
 		return
 	}

@@ -24,7 +24,7 @@ type TrialQuery struct {
 }
 
 // A Trial is what rules that only report would have refused. It is the callees' own signed word.
-// Each counts since its agent started, or the rules or its own tags last changed.
+// Each counts since its agent started.
 type Trial struct {
 	Version string `json:"version"`
 	// Answered counts those of the Machines whose whole answer has come, for this version.
