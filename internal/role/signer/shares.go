@@ -121,17 +121,18 @@ func (h *sharer) await(next func() (chargeStep, error), late error, fail func(er
 	env := h.s.env
 	deadline, open := env.Uptime()+chargePatience, true
 	end := func(err error) {
-		switch {
-		case !open:
-		case err != nil:
-			fail(err)
-		default:
-			proceed()
+		if !open {
+			return
 		}
 		open = false
+		env.After(roomKept, h.makeRoom)
+		if err != nil {
+			fail(err)
+		} else {
+			proceed()
+		}
 	}
 	env.After(chargePatience, func() { end(late) })
-	env.After(chargePatience+roomKept, h.makeRoom)
 	var judge func(error)
 	judge = func(err error) {
 		var step chargeStep
