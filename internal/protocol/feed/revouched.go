@@ -79,31 +79,44 @@ func (sv *server) credentialOf(p *peer) *trust.Credential {
 	return renewed
 }
 
-// revouchedFor puts the peer's own first and then its depot's, in case there are too many.
+// A Move is one block's move of machines to one depot. Those have all changed alike, so the credential of any of them shows each of the others its own.
+type Move struct {
+	Height uint64
+	Depot  string
+}
+
+// MoveOf returns the zero Move for a machine that has never been moved or renamed.
+func MoveOf(k *trust.Credential) (m Move) {
+	if k.Relabelled > 0 {
+		m = Move{k.Relabelled, k.Depot}
+	}
+	return m
+}
+
+// revouchedFor puts the peer's own first, in case there are too many. Then come one of each move, and those of the peer's depot.
 func (sv *server) revouchedFor(p *peer) wire.Frame {
 	held := sv.heldRevouched()
 	if len(held) == 0 {
 		return nil
 	}
-	own := sv.credentialOf(p)
-	rank := func(k *trust.Credential) int {
+	own, moves := sv.credentialOf(p), map[Move]bool{{}: true}
+	var ranks [4][]trust.Credential
+	for i := range held {
+		k, rank := &held[i], 3
 		switch {
-		case own == nil || k.Depot != own.Depot:
-			return 2
-		case k.Identity != own.Identity:
-			return 1
+		case own != nil && k.Identity == own.Identity:
+			rank = 0
+		case len(ranks[1]) < wire.MaxRevouched/2 && !moves[MoveOf(k)]:
+			rank, moves[MoveOf(k)] = 1, true
+		case own != nil && k.Depot == own.Depot:
+			rank = 2
 		}
-		return 0
-	}
-	var m wire.Revouched
-	for turn := range 3 {
-		for i := range held {
-			if len(m.Credentials) < wire.MaxRevouched && rank(&held[i]) == turn {
-				m.Credentials = append(m.Credentials, held[i])
-			}
+		if len(ranks[rank]) < wire.MaxRevouched {
+			ranks[rank] = append(ranks[rank], *k)
 		}
 	}
-	return wire.Encode(&m)
+	all := slices.Concat(ranks[:]...)
+	return wire.Encode(&wire.Revouched{Credentials: all[:min(len(all), wire.MaxRevouched)]})
 }
 
 func (sv *server) onAskOwn(p *peer) {

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,4 +57,29 @@ func TestAMachineThatWasOffLearnsItsNewNameFromAnyMachine(t *testing.T) {
 		f.awaitLabel(m, "second", depot)
 		f.talk(m, other)
 	}
+}
+
+// doubts-22
+func TestAMachineThatWasOffDuringALargeMoveLearnsItsDepotFromAnyMachine(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1, 1)
+	other, crowd := f.machines[0], f.net.Enrol(0, "york", 600)
+	m := f.enrol(0, "york", 1)[0]
+	crowd = append(append(crowd, m.keys), f.net.Enrol(0, "york", 100)...)
+	f.publish()
+	f.awaitHead(other, m)
+	m.node.PowerOff()
+	for part := range slices.Chunk(crowd, 300) {
+		var moves []trust.Amend
+		for _, moved := range part {
+			moves = append(moves, f.net.Relabel(moved, "", "leeds"))
+		}
+		f.commit(f.net.Amendment(moves...))
+	}
+	f.churn(300)
+	f.awaitHead(other)
+	f.replica.PowerOff()
+	m.node.Restart()
+	f.awaitLabel(m, f.net.Credential(m.keys).Name, "leeds")
+	f.talk(m, other)
 }

@@ -6,6 +6,7 @@ import (
 	"meshlock/internal/core/codec"
 	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/wire"
 	"meshlock/internal/role/agent/store"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	revouchesFile = "revouches"
 	// maxRevouches bounds those held. Beyond what one jump carries, only those of
-	// the depot and of the machines whose keeper this is are added.
+	// the depot and of the machines whose keeper this is are added, and one for each move.
 	maxRevouches = 1024
 	// neighbourhood is how many slots back a machine looks for those of other
 	// depots that it keeps.
@@ -71,7 +72,7 @@ func (r *revouches) keep(head, stored *trust.State, own *trust.Credential, offer
 			r.update(at, *k, stored)
 		case near(head.Roster, own, k):
 			r.held = slices.Insert(r.held[:min(len(r.held), maxRevouches-1)], 0, *k)
-		case len(r.held) < wire.MaxRevouched:
+		case len(r.held) < wire.MaxRevouched, len(r.held) < maxRevouches && r.lacksMoveOf(k):
 			r.held = append(r.held, *k)
 		default:
 			continue
@@ -79,6 +80,23 @@ func (r *revouches) keep(head, stored *trust.State, own *trust.Credential, offer
 		changed = true
 	}
 	return changed
+}
+
+func (r *revouches) lacksMoveOf(k *trust.Credential) bool {
+	move := feed.MoveOf(k)
+	return move != feed.Move{} && !slices.ContainsFunc(r.held, func(other trust.Credential) bool { return feed.MoveOf(&other) == move })
+}
+
+// moves lists what a credential would be if it had been moved to a depot with one of those held. Only the roster can bear one out.
+func (r *revouches) moves(own *trust.Credential, to roster.Depot) (moved []*trust.Credential) {
+	for i := range r.held {
+		if k := &r.held[i]; k.Relabelled > own.Relabelled && trust.DepotOf(k.Depot) == to {
+			next := *own
+			next.Depot, next.Relabelled, next.First = k.Depot, k.Relabelled, own.Signed().Label()
+			moved = append(moved, &next)
+		}
+	}
+	return slices.CompactFunc(moved, func(a, b *trust.Credential) bool { return *a == *b })
 }
 
 // proves ignores cut-offs. A machine that is cut off must still know its key.

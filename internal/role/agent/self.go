@@ -179,6 +179,7 @@ func (a *Agent) noteSuspension() {
 // successors lists what the machine's credential may have become.
 func (a *Agent) successors(applied []trust.Applied) (candidates []*trust.Credential) {
 	vouches := []*trust.Credential{a.self.credential, a.keys.revouched, a.self.offered}
+	vouches = append(vouches, a.revouches.moves(a.self.credential, a.head.Entry(a.self.credential.Slot).Depot)...)
 	for i := range a.revouches.held {
 		if k := &a.revouches.held[i]; k.Slot == a.self.credential.Slot {
 			vouches = append(vouches, new(*k))
