@@ -37,6 +37,8 @@ type EvidenceKeeper interface {
 	Awaited() []uint32
 	// AwaitsHead reports whether the machine waits for a newer entry of its own, or to have all its Needs at one checkpoint.
 	AwaitsHead() bool
+	// PrefersBlocks reports whether the machine has so many peers that their pages would cost more than the blocks that it lacks.
+	PrefersBlocks() bool
 	// Stored returns what it had proved before the start.
 	Stored() *trust.Sight
 	// Accepts reports whether the machine may take the pages of a height, and the newest checkpoint that it would then have.
@@ -161,7 +163,7 @@ func FrontFor(sight *trust.Sight, slots []uint32, after, claimed uint64) *wire.F
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
 	front := new(wire.Front)
-	if p.Link.Backlog() <= maxUnread {
+	if len(m.Wants) > 0 && p.Link.Backlog() <= maxUnread { // an Echo wants nothing
 		front = FrontOf(sc.Sight(), m)
 	}
 	sc.tellUnsure(p)
@@ -206,7 +208,7 @@ func (sc *scout) seek() {
 	oldest := sc.review(sight, renews)
 	var best *peer
 	useful, answering := false, false
-	for _, p := range sc.peers {
+	for _, p := range sc.settled {
 		// Each machine of a depot that is a little late would fetch pages from its contacts, which costs more than the blocks do.
 		mayHavePages := oldest < sight.Height() && p.Claim() > oldest && (!p.Contact && !p.Patient || far(sc.State().Height(), p.Claim()))
 		useful = useful || mayHavePages || sc.leads(p)
@@ -214,7 +216,7 @@ func (sc *scout) seek() {
 			continue
 		}
 		if sc.owesFront(p) {
-			answering = answering || now-p.question.at < fetch.Hedge+sc.plan.Slack
+			answering = answering || sc.answersSoon(p)
 		} else if (now >= p.nextAskAt || p.missed.round != sc.round || p.missed.height < p.Claim() && p.misses == 1) && !sc.deferred(p) && !sc.leavesLine(p) && (best == nil || sc.worth(p) > sc.worth(best)) {
 			best = p
 		}
@@ -254,7 +256,7 @@ func (sc *scout) review(sight *trust.Sight, renews bool) (oldest uint64) {
 	if sc.missing = missing; news {
 		sc.round++
 	}
-	sc.nextSeekAt = sc.env.Uptime() + max(seekGap, time.Duration(len(sc.peers))*seekGapPerPeer) + time.Duration(len(needs))*seekGapPerSlot
+	sc.nextSeekAt = sc.env.Uptime() + max(seekGap, time.Duration(len(sc.settled))*seekGapPerPeer) + time.Duration(len(needs))*seekGapPerSlot
 	return oldest
 }
 
@@ -335,6 +337,10 @@ func (st *station) Asking(link node.Link) bool {
 // owesFront gives a question up in the end, since sources up to 0.9.0 drop those that come on a full link.
 func (st *station) owesFront(p *peer) bool {
 	return p.question != nil && st.env.Uptime()-p.question.at < fetch.Limit
+}
+
+func (st *station) answersSoon(p *peer) bool {
+	return p.question != nil && st.env.Uptime()-p.question.at < fetch.Hedge+st.plan.Slack
 }
 
 // Replays reports whether two ends of a link go by whole heads that are so close that the blocks between are less than a page.

@@ -126,7 +126,7 @@ func New(env node.Env, verifier *trust.Verifier, store Store, config Config) *Fe
 	st.table = &neighbour.Table{Heads: st, Env: env, Verifier: verifier, Server: !machine}
 	f := &Feed{station: st, server: server{station: st}, census: census{station: st}, guide: guide{station: st}, permits: permits{station: st}}
 	f.rivals = rivals{station: st, pullAgain: f.pullSoon, forget: f.forgetDisowned}
-	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push), manifestOf: f.offerBlocks}
+	f.pusher = pusher{station: st, pacer: wave.New(st.table, f.push, f.pushOne), manifestOf: f.offerBlocks}
 	f.Freshness = monitor.NewFreshness(st.table)
 	f.census.freshness = f.Freshness
 	f.Witness = monitor.NewWitness(st.table, monitor.WitnessConfig{

@@ -41,6 +41,10 @@ func (ps *pusher) Released() wire.SyncSummary {
 // and tells the other chosen peers of the head.
 func (ps *pusher) push(chosen func(*neighbour.Peer) bool) { ps.pushAmong(ps.peers, chosen) }
 
+func (ps *pusher) pushOne(p *neighbour.Peer) {
+	ps.pushAmong([]*peer{ps.byLink[p.Link]}, func(*neighbour.Peer) bool { return true })
+}
+
 func (ps *pusher) pushAmong(peers []*peer, chosen func(*neighbour.Peer) bool) {
 	height := ps.State().Height()
 	batches := map[uint64]*batch{}

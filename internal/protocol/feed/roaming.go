@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meshlock/internal/core/trust"
-	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -51,7 +50,7 @@ func (f *Feed) ServeMobile(link node.Link, rests bool) {
 	p.pulsedAt = now
 	f.unsettle(p)
 	f.pacer.Roams(&p.Peer, rests)
-	f.pushAmong([]*peer{p}, func(*neighbour.Peer) bool { return true })
+	f.pushOne(&p.Peer)
 }
 
 // unsettle comes before a peer first counts as mobile, and when its link ends.
@@ -71,6 +70,6 @@ func (st *station) Roams(link node.Link) bool {
 // SetMobile says whether this machine is mobile, and whether its links rest.
 func (f *Feed) SetMobile(mobile, rests bool) {
 	f.mobile = mobile
-	f.pacer.SetMobile(mobile)
+	f.pacer.SetMobile(mobile, rests)
 	f.SetResting(rests)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"meshlock/internal/protocol/fetch"
-	"meshlock/internal/protocol/neighbour"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -46,21 +45,26 @@ func (f *Feed) onSeek(from *peer, m *wire.Seek) {
 	if from.Follower == 0 {
 		return
 	}
-	f.pushAmong([]*peer{from}, func(*neighbour.Peer) bool { return true })
+	f.pushOne(&from.Peer)
 	if !f.isServer() {
 		f.SeekEntry(m.Slot, m.Height)
 	}
 }
 
-// AskProof asks the other end of a contact for a slot's page, and for the other pages that the machine needs beside it. It leaves that to the depot only if the link has stood in a queue
+// AskProof asks the other end of a contact for a slot's page, and for the other pages that the machine needs beside it,
+// unless another peer is about to send those. A machine for which blocks are cheaper pulls them instead.
+//
+// It leaves that to the depot only if the link has stood in a queue
 // behind the depot's download, since pages for each of its contacts would leave no room for the blocks that end the need for them.
 // A peer that has tried to bring its page has found room for it.
 func (f *Feed) AskProof(link node.Link, slot uint32) {
-	switch p := f.byLink[link]; {
+	switch p, keeper := f.byLink[link], f.config.Evidence; {
 	case p == nil || f.owesFront(p):
+	case keeper != nil && keeper.PrefersBlocks() && p.Height > f.State().Height() && !f.leaps(p.Height):
+		f.Hurry(link)
 	case f.plan.Rank > 0 && f.hasParent() && f.crosses(p) && !f.leaps(p.Claim()) && f.Queued(link) && f.Downloading() && !p.triedPage:
 		f.SeekEntry(slot, p.Claim())
-	case f.config.Evidence != nil && f.config.Evidence.AwaitsHead():
+	case keeper != nil && keeper.AwaitsHead() && !slices.ContainsFunc(f.settled, func(q *peer) bool { return f.answersSoon(q) && q.question.renews }):
 		f.askForNeeds(p, true)
 	default:
 		f.askFor(p, []uint32{slot})

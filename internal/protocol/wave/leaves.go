@@ -15,7 +15,7 @@ import (
 // syncs once for many updates, and only a small share of the fleet is doing that at any moment.
 //
 // The parents stay at the pace of the waves. A leaf that needs a newer head is therefore one round trip
-// inside its depot away from it: see CatchUp.
+// inside its depot away from it: see CatchUp. A mobile machine that is awake is a leaf of its relay.
 
 const (
 	// Round is the time from one turn of a leaf to its next.
@@ -62,16 +62,21 @@ func (w *Pacer) TakeTurn() {
 // WaitsForTurns reports whether the machine is a leaf, and so may be a Round behind its parents.
 func (w *Pacer) WaitsForTurns() bool { return w.isLeaf && w.inTurns }
 
+// isParent reports whether a peer is this machine's parent or that one's twin, or the relay that a mobile machine follows.
+func (w *Pacer) isParent(p *neighbour.Peer) bool {
+	return w.table.IsTwin(p) || w.mobile && p.Follow != 0
+}
+
 // Review tells the machine's parents whether it is a leaf, if that has changed. It follows a change of parents, and each wave.
 func (w *Pacer) Review() {
 	peers := w.table.Peers()
 	// A machine that also follows a source on trial must see whether its parent keeps up, or the trial would never end.
 	needsPace := func(p *neighbour.Peer) bool {
-		return p.Follower != 0 || p.Spare && !p.Chosen || p.Follow != 0 && !w.table.IsTwin(p)
+		return p.Follower != 0 || p.Spare && !p.Chosen || p.Follow != 0 && !w.isParent(p)
 	}
-	w.isLeaf = w.table.Env.Uptime() >= w.promptUntil && slices.ContainsFunc(peers, w.table.IsTwin) && !slices.ContainsFunc(peers, needsPace)
+	w.isLeaf = w.table.Env.Uptime() >= w.promptUntil && !w.resting && slices.ContainsFunc(peers, w.isParent) && !slices.ContainsFunc(peers, needsPace)
 	for _, p := range peers {
-		is := w.isLeaf && w.table.IsTwin(p)
+		is := w.isLeaf && w.isParent(p)
 		if is == w.saidLeaf[p] {
 			continue
 		}
@@ -106,7 +111,7 @@ func (w *Pacer) Await(height uint64) time.Duration {
 func (w *Pacer) Handle(from *neighbour.Peer, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.InTurns:
-		if w.table.IsTwin(from) {
+		if w.isParent(from) {
 			w.inTurns = m.Are
 		}
 	case *wire.Leaf:
@@ -119,15 +124,19 @@ func (w *Pacer) Handle(from *neighbour.Peer, message wire.Message) {
 func (w *Pacer) onLeaf(from *neighbour.Peer, is bool) {
 	known := w.leaves[from]
 	if known != nil && known.owed {
-		w.serve(func(l *leaf) bool { return l == known })
+		known.owed = false
+		w.pushTo(from)
 	}
 	switch {
 	case !is:
 		delete(w.leaves, from)
 	case known == nil:
 		w.leaves[from] = &leaf{turn: w.enrolled % turnsPerRound, entry: w.entryOf(from)}
-		w.enrolled++
-		w.tellLeaves(len(w.leaves) > fewLeaves)
+		if w.enrolled++; len(w.leaves) > fewLeaves+1 { // the others know, and a relay has thousands
+			w.tellLeaf(from, true)
+		} else {
+			w.tellLeaves(len(w.leaves) > fewLeaves)
+		}
 	}
 }
 
@@ -142,10 +151,14 @@ func (w *Pacer) entryOf(p *neighbour.Peer) roster.Entry {
 
 func (w *Pacer) tellLeaves(inTurns bool) {
 	for _, p := range w.table.Peers() {
-		if l := w.leaves[p]; l != nil && l.toldOfTurns != inTurns {
-			l.toldOfTurns = inTurns
-			w.table.Send(p, wire.Encode(&wire.InTurns{Are: inTurns}))
-		}
+		w.tellLeaf(p, inTurns)
+	}
+}
+
+func (w *Pacer) tellLeaf(p *neighbour.Peer, inTurns bool) {
+	if l := w.leaves[p]; l != nil && l.toldOfTurns != inTurns {
+		l.toldOfTurns = inTurns
+		w.table.Send(p, wire.Encode(&wire.InTurns{Are: inTurns}))
 	}
 }
 

@@ -7,8 +7,11 @@ func (w *Pacer) Roams(p *neighbour.Peer, rests bool) {
 	p.Roams, p.Resting, *w.rested.Of(p) = true, rests, w.entryOf(p)
 }
 
-// SetMobile says whether this machine is mobile.
-func (w *Pacer) SetMobile(mobile bool) { w.mobile = mobile }
+// SetMobile says whether this machine is mobile, and whether its links rest. While they do not, it is a leaf of its relay.
+func (w *Pacer) SetMobile(mobile, rests bool) {
+	w.mobile, w.resting = mobile, rests
+	w.Review()
+}
 
 // rests reports whether a routine wave passes a peer by. It gets one that changes its own entry, since nobody serves
 // a machine after the block that ends it. Nor may it fall so far behind that it would have to skip blocks.

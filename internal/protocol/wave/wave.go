@@ -37,13 +37,14 @@ const (
 // A Pacer times one node's waves.
 type Pacer struct {
 	table *neighbour.Table
-	// push sends the head to the chosen peers that lack it.
-	push  func(chosen func(*neighbour.Peer) bool)
-	links neighbour.PerLink[lead]
+	// push sends the head to the chosen peers that lack it, and pushTo does so for one without a look at the others.
+	push   func(chosen func(*neighbour.Peer) bool)
+	pushTo func(*neighbour.Peer)
+	links  neighbour.PerLink[lead]
 	// rested has the roster entry that each mobile machine had when it last asked.
 	rested neighbour.PerLink[roster.Entry]
-	// mobile says that this machine is one of those.
-	mobile bool
+	// mobile says that this machine is one of those, and resting that its own links rest.
+	mobile, resting bool
 
 	// released is the head of the last wave, and previous the height of the one before.
 	released trust.Head
@@ -81,8 +82,8 @@ type lead struct {
 }
 
 // New returns a Pacer that takes the node's head as released.
-func New(table *neighbour.Table, push func(chosen func(*neighbour.Peer) bool)) *Pacer {
-	return &Pacer{table: table, push: push, released: table.State().Head(), leaves: map[*neighbour.Peer]*leaf{}, saidLeaf: map[*neighbour.Peer]bool{}}
+func New(table *neighbour.Table, push func(chosen func(*neighbour.Peer) bool), pushTo func(*neighbour.Peer)) *Pacer {
+	return &Pacer{table: table, push: push, pushTo: pushTo, released: table.State().Head(), leaves: map[*neighbour.Peer]*leaf{}, saidLeaf: map[*neighbour.Peer]bool{}}
 }
 
 // Released returns the head of the last wave.

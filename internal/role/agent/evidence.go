@@ -15,7 +15,7 @@ type evidenceKeeper struct{ *Agent }
 // Needs lists the machine itself, those that wait to be peers, the live and the answered ones, and those that wait to read.
 func (a evidenceKeeper) Needs() []uint32 {
 	slots := append([]uint32{a.ownSlot()}, a.undecided()...)
-	if !a.inStep() || a.peers.HeldBack() {
+	if !a.inStep() || a.gateAwaitsPages() {
 		for p := range a.peers.All() {
 			slots = append(slots, p.Credential.Slot)
 		}
@@ -40,16 +40,30 @@ func (a evidenceKeeper) undecided() (slots []uint32) {
 }
 
 func (a evidenceKeeper) AwaitsHead() bool {
-	return a.ready() != nil || a.peers.HeldBack() || a.await.wanted > a.head.At(a.ownSlot()).Height()
+	return a.ready() != nil || a.gateAwaitsPages() || a.await.wanted > a.head.At(a.ownSlot()).Height()
 }
+
+// The gate moves to a checkpoint only with the pages of all live peers, and each later peer then needs its page too.
+// With more than fewPeers, those pages are more bytes than any blocks that a machine replays.
+const fewPeers = 16
+
+func (a evidenceKeeper) PrefersBlocks() bool {
+	return a.peers.Len() > fewPeers && a.inStep() && !a.feed.Yielding() && !a.feed.Starved()
+}
+
+func (a evidenceKeeper) gateAwaitsPages() bool { return a.peers.HeldBack() && !a.PrefersBlocks() }
 
 // inStep reports whether the machine follows the log, and any evidence that it has is only a little ahead. A contact has then shown it one page.
 // It judges the other slots as it did before that, or one caller's proof would make it fetch a page for every peer and every later caller.
 func (a *Agent) inStep() bool { return a.relay != nil && a.relay.WasLevel() && a.feed.Near() }
 
-// knowsLately reports whether the machine may judge a slot without first asking for its newest page.
+// knowsLately reports whether the machine may judge a slot without first asking for its newest page. A page from below the gate's head lets nobody in.
 func (a *Agent) knowsLately(slot uint32) bool {
-	return a.head.Known.Knows(slot) || a.feed.Renewed(slot) || a.inStep() && a.head.Entry(slot).Occupied() && a.gateView().Proves(slot)
+	if a.head.Known.Knows(slot) {
+		return true
+	}
+	counts := a.feed.Renewed(slot) || a.inStep() && a.head.Entry(slot).Occupied() && a.gateView().Proves(slot)
+	return counts && a.peers.Head().Known.Knows(slot)
 }
 
 func (a evidenceKeeper) Stored() *trust.Sight { return a.head }

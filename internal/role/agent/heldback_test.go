@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/wave"
 	"meshlock/internal/protocol/wire"
+	"meshlock/internal/role/agent"
 	"meshlock/internal/sim"
 )
 
@@ -109,4 +111,35 @@ func TestATurnEndsAsSoonAsItsBlocksAreReplayed(t *testing.T) {
 	if pulls > len(leaves) {
 		t.Errorf("%d machines made %d pulls", len(leaves), pulls)
 	}
+}
+
+func TestAwakeMobileMachinesTakeRoutineBlocksInTurns(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 1, 0)
+	w.hubs(3, "york")
+	vans, york := w.vans("york", 60)
+	const lasting = 20 * time.Second
+	for at := time.Duration(0); at < lasting+10*time.Second; at += time.Second {
+		w.world.After(at, func() {
+			for _, van := range vans {
+				van.m.Reach(york[3].address, func(agent.Peer, error) {})
+				van.sendPacket(york[3])
+			}
+		})
+	}
+	w.rush(10 * time.Second)
+	frames := 0
+	w.world.Intercept = func(_, to *sim.Node, m wire.Message) bool {
+		if _, blocks := m.(*wire.Blocks); blocks && slices.Contains(nodesOf(vans...), to) {
+			frames++
+		}
+		return true
+	}
+	w.rush(lasting)
+	if each, turns := frames/len(vans), int(lasting/wave.Round); each < turns-1 || each > turns+1 {
+		t.Errorf("each got %d frames of blocks in %d turns", each, turns)
+	}
+	w.await(wave.Round+wave.Every, "the head", func() bool { return !slices.ContainsFunc(vans, func(s *site) bool { return !s.m.atHead() }) })
+	w.commit(w.net.Revoke(0, york[0].m.keys))
+	w.await(time.Second/2, "an urgent block", func() bool { return !slices.ContainsFunc(vans, func(s *site) bool { return !s.m.atHead() }) })
 }

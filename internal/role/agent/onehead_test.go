@@ -84,3 +84,30 @@ func TestP6ANewcomerGetsInWithThePagesOfTheLivePeersAndPartsNone(t *testing.T) {
 		t.Errorf("it reports height %d; it has the roster: %t", m.Status().Head.Height, m.whole())
 	}
 }
+
+// The server's tree is late, so its callers are its only sources.
+func TestABusyServerTakesBlocksForARotatedCallerAndNotThePagesOfAllItsPeers(t *testing.T) {
+	t.Parallel()
+	f := newWideFleet(t, 1, 24, 2)
+	server, rotated := f.machines[23], f.enrol(1, "south", 1)[0]
+	f.awaitHead(f.machines...)
+	for _, peer := range f.machines[2:22] {
+		f.talk(peer, server)
+	}
+	pages := 0
+	f.drop = func(from, to *sim.Node, message wire.Message) bool {
+		if front, is := message.(*wire.Front); is && to == server.node {
+			pages += len(front.Pages)
+		}
+		_, blocks := message.(*wire.Blocks)
+		return to == server.node && from != rotated.node && (blocks || isFill(message))
+	}
+	for _, other := range f.beside {
+		f.commit(f.net.Rotate(other))
+	}
+	f.rotate(rotated)
+	f.talk(rotated, server)
+	if f.talk(f.machines[22], server); pages > 2 || !server.whole() {
+		t.Errorf("the server took %d pages; it has the head: %t", pages, server.whole())
+	}
+}
