@@ -58,26 +58,3 @@ func TestAFirstCallIsQuickAtASiteThatDropsOnlyWireGuard(t *testing.T) {
 	gap := w.stream(hotel, other, 15*time.Second)
 	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
 }
-
-// This is an expected failure. A small depot that follows another tests its links to the relays only every 25 s.
-func TestASmallDepotIsCallableSoonAfterTheRelaysHaveLostPower(t *testing.T) {
-	w := newWAN(t, 1, 2)
-	for i := range 65 {
-		w.depot(fmt.Sprint("open-", i), 1, nil)
-	}
-	caller, callee := w.leaf("leeds", "public"), w.hidden("york", 1)[0]
-	for range 4 { // these blocks stand in for beacons, without which the depot would go back to a replica
-		w.commit()
-		w.world.Run(10 * time.Second)
-	}
-	for _, relay := range w.relays {
-		relay.m.flush()
-		relay.m.node.PowerOff()
-	}
-	w.world.Run(3 * time.Second)
-	for _, relay := range w.relays {
-		relay.m.node.Restart()
-	}
-	gap := w.stream(caller, callee, 40*time.Second)
-	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
-}

@@ -194,3 +194,32 @@ func TestASmallDepotThatFollowsAnotherStaysCallableWhenItChangesItsLine(t *testi
 		}
 	}
 }
+
+func TestASmallDepotIsCallableSoonAfterTheRelaysHaveLostPower(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 1, 2)
+	for i := range 65 {
+		w.start(fmt.Sprint("open-", i), 1, nil)
+	}
+	caller, callee := w.leaf("leeds", "public"), w.hidden("york", 1)[0]
+	for moment := range 6 {
+		w.keepFresh(40 * time.Second) // without heads, the depot would go back to a replica
+		if callee.m.Status().Relay.FromReplica {
+			t.Fatal("it follows a replica")
+		}
+		w.world.Run(time.Duration(moment) * 700 * time.Millisecond)
+		for _, relay := range w.relays {
+			relay.m.flush()
+			relay.m.node.PowerOff()
+		}
+		w.world.Run(3 * time.Second)
+		for _, relay := range w.relays {
+			relay.m.node.Restart()
+		}
+		if gap := w.stream(caller, callee, 10*time.Second); gap > 5*time.Second {
+			t.Errorf("no reply for %v", gap)
+		}
+		caller.events.Idle(callee.address)
+		callee.events.Idle(caller.address)
+	}
+}
