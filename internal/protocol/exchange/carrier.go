@@ -61,7 +61,7 @@ func (c *carrier) Received(link node.Link, message wire.Message) {
 	for tag, run := range lane.Runs(carried.Datagrams) {
 		if lane.TypeOf(run[0]) == lane.Request {
 			node.Send(link, new(wire.Carried))
-			x.requested(way{lane.Origin{From: link.Remote()}, c}, run[0], c.strays)
+			x.requested(&sealedRequest{way: way{lane.Origin{From: link.Remote()}, c}, datagram: run[0], strays: c.strays})
 		} else if b := x.bridgeByTag[tag]; b != nil && (lane.IsWireGuard(run[0]) || lane.IsSealed(run[0])) {
 			if end, _ := b.endsFor(tag); end.way.carrier == c {
 				b.pass(tag, run)

@@ -49,9 +49,22 @@ type sealedRequest struct {
 	opened *greeting.Request
 }
 
-// requested takes a datagram that may be a caller's Request or a callee's.
-func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
-	in, r := &x.intake, &sealedRequest{way: by, datagram: datagram, at: x.env.Arrived(), strays: strays}
+// withNewest adds a request to a queue, and drops the oldest of a full one.
+func withNewest(queue []*sealedRequest, r *sealedRequest) []*sealedRequest {
+	return append(queue[max(0, len(queue)+1-maxUnopened):], r)
+}
+
+// requested takes datagrams that may be callers' Requests or callees'.
+func (x *Exchange) requested(arrived ...*sealedRequest) {
+	for _, r := range arrived {
+		x.sort(r)
+	}
+	x.openSome()
+}
+
+func (x *Exchange) sort(r *sealedRequest) {
+	in, by, datagram := &x.intake, r.way, r.datagram
+	r.at = x.env.Uptime()
 	if b := x.bridges[x.requests.ticketOf(greeting.IDOf(datagram))]; b != nil && b.ends[0].way == by {
 		b.replyAgain()
 	}
@@ -65,11 +78,10 @@ func (x *Exchange) requested(by way, datagram []byte, strays *rate.Limiter) {
 	case greeting.NoReceipt:
 		queue = &in.repeats
 	}
-	*queue = append((*queue)[max(0, len(*queue)+1-maxUnopened):], r)
-	if tag == 0 && in.waiting() > in.size && strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
+	*queue = withNewest(*queue, r)
+	if tag == 0 && in.waiting() > in.size && r.strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
 		x.sendBy(by, [][]byte{greeting.Receipt(datagram)})
 	}
-	x.openSome()
 }
 
 // worthOpening is false for a copy, and for an answer to a call that no longer rings.
