@@ -90,3 +90,9 @@ func (t *Tunnel) SetMaxPeers(n int) {
 	defer t.control.Unlock()
 	t.maxPeers = n
 }
+
+func (t *Tunnel) AwaitsAnswer(from netip.Addr) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.routes[from].asked.IsZero()
+}

@@ -29,3 +29,16 @@ func TestAPingOutlastsTheLossOfItsFirstEcho(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPromptReplyDrawsNoPingButALaterPacketDoes(t *testing.T) {
+	t.Parallel()
+	var a, b *machine
+	edgetest.Eventually(t, "a reply is prompt", func() bool {
+		a, b = connected(t)
+		return !b.AwaitsAnswer(a.Peer.Address)
+	})
+	a.Close()
+	time.Sleep(50 * time.Millisecond)
+	b.send(a, "news")
+	edgetest.Next(t, b.silent)
+}

@@ -73,6 +73,8 @@ type route struct {
 	probed   time.Time
 	reported time.Time // the last event about it
 	first    firstHandshake
+	// requested is the last packet from it that answered none. A prompt reply to that draws no ping: if it is lost, the peer asks again.
+	requested time.Time
 	// delivered is when the device last got a packet from it. KeepAliveDue lasts from a ping after a long pause until the reply.
 	delivered    time.Time
 	keepAliveDue bool
@@ -144,7 +146,7 @@ func (t *Tunnel) routeTo(to netip.Addr, packets [][]byte, now time.Time) {
 	if passes {
 		t.push(r, packets)
 	}
-	if r.ready {
+	if r.ready && now.Sub(r.requested) > livelyFor {
 		t.expectAnswer(r, now)
 	}
 }
@@ -240,6 +242,9 @@ func (t *Tunnel) heardFrom(r *route, now time.Time) {
 			r.roundTrip, r.measured = max(r.roundTrip, now.Sub(began)), now
 		}
 		t.endOpening(r)
+	}
+	if r.asked.IsZero() {
+		r.requested = now
 	}
 	r.heard, r.asked, r.silent = now, time.Time{}, false
 	r.ration.heard()
