@@ -47,19 +47,21 @@ func (r *Relay) replace(doubted func(*tie) bool) {
 // maxStalls is how many stalls in a row begin a survey again. A host that stalls all the time must still let peers in.
 const maxStalls = 3
 
-// A Stall is a short gap in a machine's running.
+// A Stall is a gap in a machine's running.
 type Stall struct {
 	// Strain is how late the machine's timers have otherwise been.
 	Strain time.Duration
 	// Crowded says that callers were queueing for its processor just before. Those are not held, since each would turn to a link, which costs far more.
 	Crowded bool
+	// Long says that the machine needs as many answers as after a start.
+	Long bool
 }
 
-// Recheck is Survey after a stall, which may have been a short sleep or only a busy host. The links stay, and each is asked for an echo.
+// Recheck is Survey after a stall, which may have been a sleep or only a busy host. The links stay, and each is asked for an echo.
 // That comes behind whatever news was sent meanwhile. If the host dropped any of it, the echo waits for TCP to try again, and the link is replaced.
 func (r *Relay) Recheck(stall Stall, retry func()) {
-	last, s := r.survey, &survey{retry: retry, since: r.env.Uptime(), doubted: slices.Clone(r.ties), onlyStall: true, crowded: stall.Crowded}
-	if last != nil {
+	last, s := r.survey, &survey{retry: retry, since: r.env.Uptime(), doubted: slices.Clone(r.ties), onlyStall: !stall.Long, crowded: stall.Crowded}
+	if last != nil && !stall.Long {
 		s.onlyStall = last.onlyStall || last.begun && s.since >= last.until
 		if len(last.answered) == 0 {
 			s.stalls = last.stalls + 1
@@ -76,29 +78,28 @@ func (r *Relay) Recheck(stall Stall, retry func()) {
 	r.feed.SetUnsure(true)
 	var trip time.Duration
 	for _, t := range r.ties {
-		if t.inFeed() && r.feed.Echo(t.link) {
+		// An echo from before a long gap may be lying in the socket.
+		owed := stall.Long && last != nil && slices.Contains(last.echoing, t) && !slices.Contains(last.echoed, t)
+		if t.inFeed() && !owed && r.feed.Echo(t.link) {
 			s.echoing, trip = append(s.echoing, t), max(trip, t.link.RoundTrip())
 		}
 	}
 	wait := moment + 2*trip + lateFactor*stall.Strain
+	if stall.Long && len(s.echoing) == 0 {
+		wait = 0
+	}
 	r.env.After(wait, func() {
-		if r.survey == s && !r.stopped && len(s.answered) == 0 {
+		if r.survey == s && !r.stopped && (len(s.answered) == 0 || stall.Long) {
 			r.replace(func(t *tie) bool {
-				return slices.Contains(s.doubted, t) && !slices.Contains(s.echoed, t) && t.link.Silence() >= wait/2
+				return slices.Contains(s.doubted, t) && !slices.Contains(s.echoed, t) && (t.link.Silence() >= wait/2 || stall.Long && !slices.Contains(s.echoing, t))
 			})
 		}
 	})
 }
 
-// echoed takes a link's echo, once any urgent blocks that came before it have been replayed.
-// A machine that is short of processor time stalls again while it waits for the routine ones, and would never be sure.
 func (r *Relay) echoed(from *tie) {
 	if s := r.survey; s != nil && slices.Contains(s.echoing, from) {
-		r.feed.AfterUrgentBlocks(func() {
-			if s.echoed = append(s.echoed, from); r.survey == s && r.collect() {
-				s.retry()
-			}
-		})
+		s.echoed = append(s.echoed, from)
 	}
 }
 
@@ -244,14 +245,22 @@ func (r *Relay) answers(s *survey, t *tie) bool {
 	return r.feed.Sure(t.link) && r.feed.Level(t.link) && !slices.Contains(s.doubted, t)
 }
 
-// collect notes the new answers, one for each key.
+// collect notes the new answers, one for each key, once any urgent blocks that came before them have been replayed.
+// A machine that is short of processor time stalls again while it waits for the routine ones, and would never be sure.
 func (r *Relay) collect() (news bool) {
-	for _, t := range r.ties {
-		same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
-		if s := r.survey; s != nil && r.answers(s, t) && !slices.ContainsFunc(s.answered, same) {
-			s.answered, news = append(s.answered, t), true
-			r.feed.SetUnsure(false)
+	s, returned := r.survey, false
+	r.feed.AfterUrgentBlocks(func() {
+		for _, t := range r.ties {
+			same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
+			if s != nil && r.survey == s && r.answers(s, t) && !slices.ContainsFunc(s.answered, same) {
+				s.answered, news = append(s.answered, t), true
+				r.feed.SetUnsure(false)
+			}
 		}
-	}
+		if news && returned {
+			s.retry()
+		}
+	})
+	returned = true
 	return news
 }

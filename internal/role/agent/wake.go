@@ -21,14 +21,13 @@ var errWoken = errors.New("this machine has been asleep")
 // which only the wall clock shows. A clock that is set forward passes for that too.
 //
 // Timers are also late on a machine that is short of processor time, which has missed nothing. If it dialled every link
-// and peer again, it would be later still. So after a short gap it keeps both, and only has a link show that it still works.
+// and peer again, it would be later still. So it keeps its links while they show that they work, and after a short gap its peers too.
 type wakeWatch struct {
 	env node.Env
 	// spares reports whether no callers are queueing for the processor.
 	spares func() bool
 	// stalled follows a short gap, and woke a long one.
-	stalled func(relay.Stall)
-	woke    func()
+	stalled, woke func(relay.Stall)
 
 	lastUptime time.Duration
 	lastTime   time.Time
@@ -56,12 +55,12 @@ func (w *wakeWatch) start() {
 // look acts on the gap since the machine was last seen running. It also comes before each verdict.
 func (w *wakeWatch) look() {
 	w.noteRunning()
-	gap := w.gap
+	gap, stall := w.gap, relay.Stall{Strain: w.strain, Crowded: w.lastUptime < w.crowdedUntil, Long: w.gap >= certainSleep}
 	switch w.gap = 0; {
-	case gap >= certainSleep:
-		w.woke()
+	case stall.Long:
+		w.woke(stall)
 	case gap >= shortestSleep:
-		w.stalled(relay.Stall{Strain: w.strain, Crowded: w.lastUptime < w.crowdedUntil})
+		w.stalled(stall)
 	}
 }
 
@@ -81,8 +80,11 @@ func (w *wakeWatch) noteRunning() {
 func (a *Agent) stalled(stall relay.Stall) { a.relay.Recheck(stall, a.reconsider) }
 
 // woke holds all traffic until others have said what the machine missed.
-func (a *Agent) woke() {
+func (a *Agent) woke(stall relay.Stall) {
 	a.env.Log().Info("the machine has been asleep, and asks what it has missed")
-	a.rejoin(a.peers.Clear(errWoken))
+	peers := a.peers.Clear(errWoken)
+	a.stalled(stall)
+	a.meetings.Moved()
+	a.redial(peers)
 	a.env.Post(a.NetworkChanged)
 }

@@ -181,6 +181,31 @@ func TestAHostThatKeepsStallingKeepsItsPeersAndLinksAndLetsNewPeersIn(t *testing
 	f.await(200*time.Millisecond, "a new peer", func() bool { return f.send(f.machines[3], m) })
 }
 
+// A starved host that dialled all its links again would stay starved.
+func TestAMachineKeepsTheLinksThatOutlastALongGap(t *testing.T) {
+	f := newFleet(t, 1, 6)
+	m, peer := f.machines[5], f.machines[4]
+	f.world.Run(5 * time.Second)
+	f.talk(m, peer)
+	f.world.Run(5 * time.Second)
+	f.beacon(f.replica.Env().Now())
+	dials := 0
+	f.world.Intercept = func(from, to *sim.Node, message wire.Message) bool {
+		if _, introduces := message.(*wire.Introduce); introduces && from == m.node && to != f.replica && to != peer.node {
+			dials++
+		}
+		return true
+	}
+	m.node.Pause()
+	f.world.Run(6 * time.Second)
+	m.node.Resume()
+	f.world.Run(time.Millisecond)
+	f.await(200*time.Millisecond, "its peer", func() bool { return f.send(m, peer) })
+	if f.world.Run(time.Second); dials > 0 {
+		t.Errorf("it has dialled %d times", dials)
+	}
+}
+
 func TestAnOverloadedServerThatStallsSendsNoCallerToALink(t *testing.T) {
 	t.Parallel()
 	const fits, lasting = 22, 12 * time.Second

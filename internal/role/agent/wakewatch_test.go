@@ -30,7 +30,7 @@ func TestLateTimersAreASleepOnlyIfNoMessageWasHandledMeanwhile(t *testing.T) {
 		"a freeze between messages":       {[]time.Duration{4, 8, 14, 18}, true},
 	} {
 		env, slept := new(starvedEnv), false
-		w := wakeWatch{env: env, spares: func() bool { return true }, stalled: func(relay.Stall) {}, woke: func() { slept = true }}
+		w := wakeWatch{env: env, spares: func() bool { return true }, stalled: func(relay.Stall) {}, woke: func(relay.Stall) { slept = true }}
 		w.start()
 		for _, at := range c.messagesAt {
 			env.uptime = at * time.Second
