@@ -103,8 +103,9 @@ func (h Host) superseded(ip netip.Addr) bool {
 
 // Versions says in which IP versions the host can call others, its mesh address aside.
 func (h Host) Versions(mesh netip.Addr) (four, six bool) {
-	for _, a := range h {
-		if a.up && a.ip.IsGlobalUnicast() && a.ip != mesh {
+	tunnel := slices.IndexFunc(h, func(a address) bool { return a.ip == mesh }) // a lease may equal it
+	for i, a := range h {
+		if a.up && a.ip.IsGlobalUnicast() && i != tunnel {
 			four, six = four || a.ip.Is4(), six || a.ip.Is6()
 		}
 	}

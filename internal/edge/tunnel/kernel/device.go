@@ -226,8 +226,9 @@ func (d *Device) keepFence() (fenced bool) {
 		admitted = nil
 	}
 	err := d.config.orWithoutRewriting(func() error {
-		return d.owner.keep(append(d.config.chains(d.address, admitted...), d.config.spared.marking()))
+		return d.owner.keep(append(d.config.chains(d.address, admitted...), d.config.spared.marking(), d.config.answerChain()))
 	})
+	d.tap.mayUseHost.Store(err == nil && len(d.config.answerChain().rules) > 0)
 	d.fenceFailure = cmp.Or(err, keepStanding(d.config.chains(d.address, admitted...))) // both run, whichever fails
 	d.publishHealth()
 	return err == nil

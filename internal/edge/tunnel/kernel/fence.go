@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/google/nftables"
+	"github.com/google/nftables/binaryutil"
 	"github.com/google/nftables/expr"
 	nl "github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
@@ -83,11 +84,20 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 		return [][]expr.Any{onInterface(interfaceKey, c.name), onInterface(interfaceKey, "lo")}
 	}
 	in, out := passing(expr.MetaKeyIIFNAME), passing(expr.MetaKeyOIFNAME)
+	var tracked [][]expr.Any
 	if own.IsValid() {
 		for _, guest := range guests {
 			in = append(in, guest.passing())
 		}
-		in = append(in, inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop))
+		toOwn := inRange(destination, netip.PrefixFrom(own, 32), expr.VerdictDrop)
+		if uplink := c.spared.uplink; uplink.Address == own { // a network can choose that lease, so it may only answer
+			tracked = append(tracked, slices.Concat(isInterface(expr.MetaKeyIIFNAME, uplink.Device), isNoAnswer(), toOwn))
+			in = append(in, append(isFragment(), toOwn...)) // which could be joined to another interface's before that
+			toOwn = slices.Concat([]expr.Any{
+				&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: paddedName(uplink.Device)},
+			}, toOwn)
+		}
+		in = append(in, toOwn)
 	}
 	// A carrier's gateway renews the host's lease. No answer to the host's mesh address has got this far.
 	in, out = append(in, betweenUDPPorts(dhcpServerPort, dhcpClientPort)), append(out, betweenUDPPorts(dhcpClientPort, dhcpServerPort))
@@ -104,10 +114,28 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 		{nftables.Chain{Name: "fence-first", Hooknum: nftables.ChainHookPrerouting, Priority: beforeJoining}, in},
 		// Saved rulesets name this one at this priority, and would be refused whole if it had another.
 		{nftables.Chain{Name: "fence", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw}, in},
+		{nftables.Chain{Name: "fence-tracked", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle}, tracked},
 		{ // Sent and forwarded packets both pass here, after every rerouting and DNAT.
 			nftables.Chain{Name: "fence-out", Hooknum: nftables.ChainHookPostrouting, Priority: nftables.ChainPriorityFilter},
 			append(out, inRange(destination, trust.MeshPrefix, expr.VerdictDrop)),
 		},
+	}
+}
+
+func isFragment() []expr.Any {
+	const flagsAndOffset = 6
+	return []expr.Any{
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: flagsAndOffset, Len: 2},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 2, Mask: []byte{0x3f, 0xff}, Xor: []byte{0, 0}},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{0, 0}},
+	}
+}
+
+func isNoAnswer() []expr.Any {
+	return []expr.Any{
+		&expr.Ct{Key: expr.CtKeySTATE, Register: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 4, Mask: binaryutil.NativeEndian.PutUint32(expr.CtStateBitESTABLISHED | expr.CtStateBitRELATED), Xor: make([]byte, 4)},
+		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: make([]byte, 4)},
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 
 func TestEveryRuleForWhatArrivesActsBeforeFragmentsAreJoined(t *testing.T) {
 	arriving := slices.DeleteFunc(config{name: "mesh0"}.chains(netip.MustParseAddr("100.64.0.1")), func(c chain) bool {
-		return *c.Hooknum != *nftables.ChainHookPrerouting
+		return *c.Hooknum != *nftables.ChainHookPrerouting || len(c.rules) == 0
 	})
 	for _, c := range arriving {
 		if !slices.ContainsFunc(arriving, func(early chain) bool {

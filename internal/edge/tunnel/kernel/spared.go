@@ -61,7 +61,7 @@ func (d *Device) Moved() <-chan struct{} { return d.moved }
 
 // noteUplink ends what was spared on another.
 func (d *Device) noteUplink(now Uplink) {
-	if now != d.config.spared.uplink && len(d.config.spared.services) > 0 {
+	if now != d.config.spared.uplink && d.config.spared.uplink != (Uplink{}) {
 		d.config.spared = spared{}
 		d.keepFence()
 	}

@@ -1,10 +1,14 @@
 package kernel
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 
+	"github.com/google/nftables"
+	"github.com/google/nftables/expr"
+	"golang.org/x/sys/unix"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
@@ -14,6 +18,8 @@ type tap struct {
 	take      func(packet []byte)
 	// own is the machine's mesh address, which is the only one that may ask at a private address.
 	own atomic.Pointer[netip.Addr]
+	// mayUseHost says that the rule of answerChain is in force.
+	mayUseHost atomic.Bool
 }
 
 type tapped struct{ private, open []netip.Addr }
@@ -23,8 +29,47 @@ type tapped struct{ private, open []netip.Addr }
 func (d *Device) Tap(take func(packet []byte)) (answer func(packet []byte)) {
 	d.tap.take = take
 	return func(packet []byte) { // past the record, which would take it for a peer's
-		_, _ = d.current().Write([][]byte{append(make([]byte, headroom), packet...)}, headroom) // the client asks again
+		ip := header.IPv4(packet)
+		standsIn := d.tap.mayUseHost.Load() && slices.Contains(d.tap.addresses.Load().open, netip.AddrFrom4(ip.SourceAddress().As4()))
+		if !standsIn || ip.Protocol() != unix.IPPROTO_UDP || ip.More() || ip.FragmentOffset() != 0 || sendFromHost(ip) != nil {
+			_, _ = d.current().Write([][]byte{append(make([]byte, headroom), packet...)}, headroom) // the client asks again
+		}
 	}
+}
+
+// fromHost is the priority of what sendFromHost sends.
+const fromHost = leaving + 1
+
+// answerChain gives those datagrams the DNS port, which the agent may not bind.
+func (c config) answerChain() chain {
+	const udpChecksum = 6
+	answers := chain{Chain: nftables.Chain{Name: "answer", Hooknum: nftables.ChainHookOutput, Priority: beforeJoining}}
+	if len(c.spared.services) > 0 && !c.mayNotRewrite {
+		answers.rules = [][]expr.Any{slices.Concat(hasPriority(fromHost), isProtocol(expr.CmpOpEq, unix.IPPROTO_UDP), []expr.Any{
+			&expr.Immediate{Register: 1, Data: []byte{0, dnsPort}},
+			&expr.Payload{OperationType: expr.PayloadWrite, SourceRegister: 1, Base: expr.PayloadBaseTransportHeader, Len: 2, CsumType: expr.CsumTypeInet, CsumOffset: udpChecksum},
+		})}
+	}
+	return answers
+}
+
+// sendFromHost sends a datagram with its source, but from the host itself. A firewall that expects a network's answers on the uplink
+// would drop them at the mesh's interface.
+func sendFromHost(ip header.IPv4) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	udp := header.UDP(ip.Payload())
+	if err := errors.Join(
+		unix.SetsockoptInt(socket, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
+		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PRIORITY, fromHost),
+		unix.Bind(socket, &unix.SockaddrInet4{Addr: ip.SourceAddress().As4()}),
+	); err != nil {
+		return err
+	}
+	return unix.Sendto(socket, udp.Payload(), 0, &unix.SockaddrInet4{Addr: ip.DestinationAddress().As4(), Port: int(udp.DestinationPort())})
 }
 
 // TapAt replaces those addresses. The open ones also take what the host forwards without masquerading it.
