@@ -17,10 +17,11 @@ Only the last was built. The others were rejected by reasoning.
 
 The sum never falls below zero. A date that goes back leaves it as it is, and 0.1% of the uptime is forgiven for drift. The first 10 s do not count, since a resting handheld gets beacons that old. So a machine is stale at most 40 s after its newest head was made.
 
-A step back of the servers' clocks during a silence looks just like a lag. It is forgiven after five minutes if the wall clock denies the lag too. By then the machine has tried its other sources.
+A step back of the servers' clocks during a silence looks just like a lag. It is forgiven once it has not grown for five minutes, unless a wall clock that was right before confirms it. By then the machine has tried its other sources.
 
 ## Limits
 
+- A machine with a wrong clock takes a steady delay by all its sources for such a step.
 - A source that was as late at the machine's start, or at the end of its sleep, adds no lag. Only the wall clock shows it. The machine then asks others, but does not call itself stale.
 - A block's date is one replica's word. A hijacked coordinator that also controls both of a handheld's relays could date blocks so that a drip seems timely. The wall clock's check still applies to that, unless the dates also match that clock.
 - A drip at over 99.9% of the true speed gains up to 3.6 s an hour unmeasured, until the wall clock shows it.

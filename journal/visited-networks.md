@@ -74,3 +74,8 @@ The resolver cannot wait for a command, since it is needed for as long as the ho
 | Keep the address for a machine whose DNS server this host has used | Chosen too. It is the only evidence that the network cannot forge. The agent's own look-ups still go to the network, so that it finds its relays. |
 
 What remains is a host's first query ever to a member whose address the network has given its resolver.
+
+## A stopped agent (porch-8)
+
+While the agent is stopped, the host resolves nothing by such a resolver. That was left. The host then sends the same packet in two runs: a program asks the network's resolver, or it asks a member that has that address, perhaps since after the agent stopped.
+Only the running agent can refuse mesh names and other payloads, and a hole that outlasted it [did leak](bugs/bug-porch-3-crash-sends-queries-in-clear.md).

@@ -10,6 +10,6 @@
 
 **Test:** `TestA6ASiteThatIsCutOffLosesNoMachineWhateverItIsCalled`, and `ends/twin-sites-pass-for-one`.
 
-**Still open.** The script passed by luck: on a busy host the three running machines were suspended in 19 of 32 repeats. A build with logs showed a machine calling in to its depot through the relays 2 s after `--expire-after` was set, before the first summons. A machine of the twin site then speaks for it. Only a neighbour on the same LAN should count, and an answer does not say which those are. That has not been tried. Delaying the first call would pass the script and leave the hole.
+**The first fix was not enough.** The script passed by luck: on a busy host the three running machines were suspended in 19 of 32 repeats. A build with logs showed a machine calling in to its depot through the relays 2 s after `--expire-after` was set, before the first summons. A machine of the twin site then speaks for it. Delaying the first call would have passed the script and left the hole. Only a neighbour that has [proved to be near](../proof-of-a-network.md) counts now, and the script passed 18 of 18 repeats on a busy host.
 
 **Wrong guess.** That [the rule of a quorum's summonses](bug-one-signers-summons-keeps-a-machine-from-calling-in.md) had caused it. With that rule 9 of 12 runs failed, before it 7 of 8, and with it only for ephemeral machines 3 of 12.

@@ -9,3 +9,5 @@
 **Fix.** The tunnel blanks the option in each SYN, in both directions, so both ends fall back to plain TCP.
 
 **Test.** `TestOnlyOffersOfLargeSegmentsAndOfMultipathAreChanged`, and `connections/multipath-connection-outlives-revocation`.
+
+**Still open (porch-10).** A connection from before the upgrade keeps its other subflows. By the kernel's interface, only subflows can be destroyed, and a revoked peer could join a new one to the connection. So no fix was built. Restart the programs that use Multipath TCP after the upgrade.

@@ -6,6 +6,6 @@
 
 **Cause.** Queries for the network's resolver now enter the mesh's interface, where the agent took only those from the mesh address.
 
-**Fix.** In a resolver's place the agent takes queries from any source, and refuses mesh names. The firewall's half is **not fixed**: answers come from `meshlock0`, and `status` warns of a firewall that drops those. Routing the queries to the uplink would bring doubts-14 back.
+**Fix.** In a resolver's place the agent takes queries from any source, and refuses mesh names. Routing the queries to the uplink would bring doubts-14 back. So for the firewall it sends their answers from the host itself, and they arrive on loopback. The service may not bind port 53, so a rule gives them that port. Answers over TCP, and all in a container that may not rewrite packets, still come from `meshlock0`.
 
-**Test.** `TestAStandInRefusesOnlyMeshNames`. `field/guests-firewall-loses-the-networks-names` still fails for the firewall.
+**Test.** `TestAStandInRefusesOnlyMeshNames`, and `field/guests-firewall-loses-the-networks-names`.

@@ -68,7 +68,7 @@ func (f *Freshness) hear(date uint64) {
 		f.steadyAt, f.steadyLag, f.clockAgreed = now, 0, !f.Dated()
 	case f.lag > f.steadyLag+lagLeeway:
 		f.steadyAt, f.steadyLag = now, f.lag
-	case now-f.steadyAt > steppedAfter && !(f.clockAgreed && f.Dated()):
+	case now-f.steadyAt > steppedAfter && (!f.clockAgreed || !f.Dated()):
 		f.lag = 0
 	}
 	f.freshAt = now - max(0, f.lag-lagLeeway)

@@ -1,0 +1,11 @@
+# A handheld whose modem took over first never found that it was mobile
+
+**Found by** the report `roam`, on real processes.
+
+**How it showed.** It logged the carrier's address in a block.
+
+**Cause.** It judged its place when the route changed, while it still had its depot's address, and not when that address went.
+
+**Fix.** It remembers the address that it has left, and takes the loss of that for a new network.
+
+**Test.** `field/handover-leaves-handheld-settled`.
