@@ -83,6 +83,7 @@ type Host struct {
 
 	probesOut      atomic.Int32 // waiting to be sent
 	passing        atomic.Bool  // first or arrived has events
+	writers        writers
 	aside          aside
 	sent, received atomic.Uint64
 	owed           atomic.Int64 // to all strangers

@@ -61,6 +61,7 @@ type link struct {
 	backlog    int
 	unpaid     debt // for what is queued or being written
 	writing    bool
+	inLine     bool        // for the Host's writers
 	stall      *time.Timer // set while the window holds frames back
 	closing    *time.Timer // set when nothing more may be queued
 	cause      error       // set when the link has ended

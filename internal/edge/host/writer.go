@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -11,12 +12,60 @@ import (
 func (l *link) startWritingLocked() {
 	switch {
 	case l.writing || l.stream == nil || l.cause != nil:
-	case l.out.ready() || l.closing != nil:
+	case l.closing != nil || l.out.ready() && l.backlog > recordSize:
 		l.writing = true
 		spawn(l.write)
+	case l.out.ready():
+		if !l.inLine {
+			l.inLine = true
+			l.host.writers.add(l)
+		}
 	case len(l.out.ordinary) > 0 && l.stall == nil:
 		l.stall = time.AfterFunc(l.host.config.Limits.Stall, func() { l.abort(ErrStalled) })
 	}
+}
+
+// writers send small frames for all of a Host's links, and never wait for a socket. So a frame for thousands
+// of links starts a few goroutines, and the frames that a link is given while it stands in line share a packet.
+type writers struct {
+	mu      sync.Mutex
+	line    []*link
+	working int
+}
+
+func (w *writers) add(l *link) {
+	const linksEach = 16
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.line = append(w.line, l); w.working == 0 || len(w.line) > w.working*linksEach && w.working < processors {
+		w.working++
+		spawn(w.work)
+	}
+}
+
+var processors = runtime.GOMAXPROCS(0)
+
+func (w *writers) work() {
+	for l := w.next(); l != nil; l = w.next() {
+		l.mu.Lock()
+		if l.inLine = false; !l.writing {
+			l.writing = true
+			l.writeAtOnceLocked()
+		}
+		l.mu.Unlock()
+	}
+}
+
+// next returns nil if its caller must end.
+func (w *writers) next() (l *link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.line) == 0 {
+		w.line, w.working = nil, w.working-1
+		return nil
+	}
+	l, w.line[0], w.line = w.line[0], nil, w.line[1:]
+	return l
 }
 
 // reportTaken tells the other end that pieces have been read.
@@ -66,7 +115,6 @@ func (h *Host) writeHeld() {
 	h.held = h.held[:0]
 }
 
-// writeHeld never waits. It borrows a writer for all that the socket does not take at once.
 func (l *link) writeHeld() {
 	if !l.held {
 		return
@@ -74,6 +122,11 @@ func (l *link) writeHeld() {
 	l.held = false
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.writeAtOnceLocked()
+}
+
+// writeAtOnceLocked is for the link's writer. It borrows another for all that the socket does not take at once.
+func (l *link) writeAtOnceLocked() {
 	if l.backlog <= recordSize && l.out.ready() {
 		parts, size, settled := l.out.next(l.host.Uptime(), false)
 		if _, err := l.seal(parts); err != nil {

@@ -99,10 +99,11 @@ type Board struct {
 	unconfirmed map[trust.Hash]bool
 
 	// depot is a machine's own, and depots is where a signer sends its own denials.
-	depot  roster.Depot
-	depots *depots
-	inbox  inbox
-	outbox outbox
+	depot   roster.Depot
+	depots  *depots
+	inbox   inbox
+	outbox  outbox
+	roamers roamers
 	// repairDue says that some link is owed a denial, and the timer for that is set.
 	repairDue bool
 }
@@ -214,6 +215,7 @@ func (b *Board) Settle() {
 		b.spend(id)
 	}
 	b.keep(nil, forgotten)
+	b.forgetEnded()
 	if store, isLazy := b.store.(LazyStore); isLazy && len(change.Replaced) > 0 {
 		store.EraseDenials(change.Replaced)
 	}

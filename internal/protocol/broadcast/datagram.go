@@ -135,7 +135,7 @@ type inbox struct {
 
 func (b *Board) clock() time.Time { return time.Time{}.Add(time.Hour + b.table.Env.Uptime()) }
 
-// Hear takes a datagram that claims to be from a signer or a parent.
+// Hear takes a datagram of denials.
 func (b *Board) Hear(m *wire.Broadcast) {
 	if b.inbox.forgeries.TokensAt(b.clock()) < 1 {
 		b.refuseDatagrams()
@@ -145,7 +145,7 @@ func (b *Board) Hear(m *wire.Broadcast) {
 		if !fitsDatagram(d) || b.denials.Get(d.ID()) != nil {
 			continue
 		}
-		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromParent: m.Route == wire.FromParent})
+		b.inbox.waiting = append(b.inbox.waiting, arrival{Denial: d, byDatagram: true, fromHome: m.Route == wire.FromParent || m.Route == wire.ShoutAtHome})
 		switch len(b.inbox.waiting) {
 		case 1:
 			b.table.Env.PostFirst(b.TakeHeard)

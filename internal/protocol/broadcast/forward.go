@@ -29,46 +29,97 @@ func IsBulk(d trust.Denial) bool {
 // SetDepot tells a machine's Board where it is.
 func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
-// forward puts a new denial on the links, or notes that they are owed it.
-func (b *Board) forward(a arrival) {
-	peers, twin, quick := b.table.Peers(), b.table.TwinOf(a.from), !b.table.Server && fitsDatagram(a.Denial)
-	// Every signer has links into a large depot, so it sends another's denial down only one of its own.
-	spares := len(peers)
-	if a.from != nil && b.table.Server {
-		spares = 1
+// roamerGap is the pause, for each mobile machine of a relay, before they are all sent denials again. So a run of denials shares packets.
+const roamerGap = 50 * time.Microsecond
+
+// roamers are the denials that mobile machines have yet to be sent. They come last, since whole depots wait behind the other links.
+type roamers struct {
+	waiting []arrival
+	quietAt time.Duration
+}
+
+func (b *Board) forwardToRoamers(news []arrival) {
+	r, env := &b.roamers, b.table.Env
+	if !slices.ContainsFunc(b.table.Peers(), func(p *neighbour.Peer) bool { return p.Roams }) {
+		return
 	}
-	var frames denialFrames
+	if r.waiting = append(r.waiting, news...); len(r.waiting) > len(news) {
+		return
+	}
+	send := func() {
+		began := env.Uptime()
+		// Each mobile machine follows one of its relays, so all have a copy before any has a second.
+		links := b.forward(r.waiting, func(p *neighbour.Peer) bool { return p.Roams && p.Follower != 0 })
+		links += b.forward(r.waiting, func(p *neighbour.Peer) bool { return p.Roams && p.Follower == 0 })
+		*r = roamers{quietAt: began + time.Duration(links)*roamerGap}
+	}
+	if wait := r.quietAt - env.Uptime(); wait > 0 {
+		env.After(wait, send)
+	} else {
+		env.PostFirst(send)
+	}
+}
+
+// A forwarding is one denial on its way to the links.
+type forwarding struct {
+	arrival
+	twin   *neighbour.Peer
+	quick  bool
+	spares int
+	frames denialFrames
+}
+
+// forward puts new denials on some of the links, and returns how many those are.
+func (b *Board) forward(news []arrival, among func(*neighbour.Peer) bool) (links int) {
+	peers, all := b.table.Peers(), make([]forwarding, len(news))
+	for i, a := range news {
+		all[i] = forwarding{arrival: a, twin: b.table.TwinOf(a.from), quick: !b.table.Server && fitsDatagram(a.Denial), spares: len(peers)}
+		if a.from != nil && b.table.Server { // every signer has links into a large depot, so it sends another's denial down only one of its own
+			all[i].spares = 1
+		}
+	}
 	first := b.table.Env.Rand().IntN(max(1, len(peers)))
-	for i := range 2 * len(peers) { // mobile machines come second, since whole depots wait behind the others
-		p := peers[(first+i)%len(peers)]
-		if p.Roams != (i >= len(peers)) || p == a.from || p == twin || a.fromParent && b.table.IsTwin(p) || p.Patient && !isRemoval(a.Denial) {
-			continue
-		}
-		if p.Spare {
-			spares--
-			if spares < 0 {
-				continue
+	for i := range peers {
+		if p := peers[(first+i)%len(peers)]; among(p) {
+			links++
+			for i := range all {
+				b.forwardTo(p, &all[i])
 			}
 		}
-		if b.passing(p) {
-			l := b.links.Of(p)
-			l.passed++
-			if l.passed > fewDenials {
-				continue // it has links of its own
-			}
+	}
+	return links
+}
+
+// forwardTo sends a peer a denial, notes that it is owed it, or leaves it to others.
+func (b *Board) forwardTo(p *neighbour.Peer, f *forwarding) {
+	if p == f.from || p == f.twin || f.fromHome && b.table.IsTwin(p) || p.Patient && !isRemoval(f.Denial) {
+		return
+	}
+	if p.Chosen && f.from != nil && f.cameDown() && b.isRelay(f.from) && b.isRelay(p) {
+		return // or thousands would send it to a relay that is only late
+	}
+	if p.Spare {
+		if f.spares--; f.spares < 0 {
+			return
 		}
-		// A peer that has asked for the link still gets datagrams too, since it reads them again once the forgeries end.
-		hasDatagram := quick && b.datagramAddress(p).IsValid() && !b.links.Of(p).noDatagrams
-		switch {
-		case hasDatagram && p.Lazy: // its parent sees to the repair
-		case hasDatagram, quick && a.cameDown() && b.leadsOut(p):
-			b.owe(p, a.Denial)
-		default:
-			if frames == nil {
-				frames = b.framesOf(a.Denial)
-			}
-			b.pass(p, frames)
+	}
+	if b.passing(p) {
+		l := b.links.Of(p)
+		if l.passed++; l.passed > fewDenials {
+			return // it has links of its own
 		}
+	}
+	// A peer that has asked for the link still gets datagrams too, since it reads them again once the forgeries end.
+	hasDatagram := f.quick && b.datagramAddress(p).IsValid() && !b.links.Of(p).noDatagrams
+	switch {
+	case hasDatagram && p.Lazy: // its parent sees to the repair
+	case hasDatagram, f.quick && f.cameDown() && b.leadsOut(p):
+		b.owe(p, f.Denial)
+	default:
+		if f.frames == nil {
+			f.frames = b.framesOf(f.Denial)
+		}
+		b.pass(p, f.frames)
 	}
 }
 

@@ -81,8 +81,12 @@ func (b *Board) compareDenials(p *neighbour.Peer, theirs wire.SyncSummary) {
 		l.told = now
 	case !last.done, last.behind && !now.behind, lasting:
 		l.told = now
-		for _, d := range b.denials.Open() {
-			b.pass(p, b.framesOf(d))
+		if open := b.denials.Open(); len(open) > maxPressed { // a peer that is working through a flood differs again and again, and lacks few
+			b.offer(p)
+		} else {
+			for _, d := range open {
+				b.pass(p, b.framesOf(d))
+			}
 		}
 		if last.done {
 			b.feed.ShowSummary(p) // for it to do the same

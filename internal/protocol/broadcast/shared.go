@@ -28,7 +28,6 @@ func (b *Board) forgetEnded() {
 // noteShared follows each denial that has been taken, or was known.
 func (b *Board) noteShared(from *neighbour.Peer, d trust.Denial, news bool) {
 	if from == nil && news {
-		b.forgetEnded()
 		b.unconfirmed[d.ID()] = true
 	} else if from != nil {
 		if _, signer := b.table.Sight().Authority().Find(from.Link.Peer()); signer && b.denials.Get(d.ID()) != nil {

@@ -15,8 +15,8 @@ type arrival struct {
 	trust.Denial
 	// from is nil unless it came on a link.
 	from *neighbour.Peer
-	// fromParent is the datagram's own word, which anyone can forge.
-	byDatagram, fromParent bool
+	// fromHome is the datagram's own word that a parent has sent it, or that the parents get it too, which anyone can forge.
+	byDatagram, fromHome bool
 }
 
 // Deny takes a denial from this node's own role. One that is already known or settled is no error.
@@ -66,9 +66,8 @@ func (b *Board) takeDenial(from *neighbour.Peer, d trust.Denial) error {
 func (b *Board) spread(news []arrival) {
 	b.trace(Verified, nil)
 	b.sendDatagrams(news)
-	for _, a := range news {
-		b.forward(a)
-	}
+	b.forward(news, func(p *neighbour.Peer) bool { return !p.Roams })
+	b.forwardToRoamers(news)
 	b.trace(PassedOn, nil)
 	for _, a := range news {
 		b.enforce(a.Denial)

@@ -142,10 +142,10 @@ func (j *Journal) wrote(batch []version, err error) {
 	}
 	j.due, j.last = slices.DeleteFunc(j.due, func(it *item) bool { return !it.due }), j.log.last
 	j.note.SaveIn(noteAfter)
-	j.tmpfsCopy.save()
 	for _, stored := range told {
 		stored()
 	}
+	j.tmpfsCopy.afterJournal()
 }
 
 // prepareRoom makes the file, or a larger one. That says from the first what is owed.

@@ -17,7 +17,7 @@ import (
 
 const (
 	tmpfsCopyFile = "shadow"
-	// tmpfsCopyAfter lets a burst of denials share one write.
+	// tmpfsCopyAfter lets a run of changes share one write.
 	tmpfsCopyAfter = 20 * time.Millisecond
 )
 
@@ -171,6 +171,15 @@ func (s *TmpfsCopy) addBlocks(applied []trust.Applied) {
 func (s *TmpfsCopy) save() {
 	if s != nil && s.chain != nil && s.file.timer == nil && (s.held.sight != s.chain.sight || s.behindJournal()) {
 		s.file.timer = s.file.lane.env.After(tmpfsCopyAfter, s.file.Save)
+	}
+}
+
+// afterJournal has new denials copied at once, while the machine is awake anyway.
+func (s *TmpfsCopy) afterJournal() {
+	if s != nil && s.chain != nil && len(s.denials) > 0 {
+		s.file.Save()
+	} else {
+		s.save()
 	}
 }
 
