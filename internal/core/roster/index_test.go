@@ -121,3 +121,15 @@ func BenchmarkChangingASlot(b *testing.B) {
 		table = draft.Finish()
 	}
 }
+
+func BenchmarkRotatingAKey(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table := scattered(random, 20*shelfSlots, 300)
+	for b.Loop() {
+		draft, slot := table.Edit(), random.Uint32N(table.Slots())
+		entry := draft.Entry(slot)
+		entry.Fingerprint[0]++
+		draft.Set(slot, entry)
+		table = draft.Finish()
+	}
+}

@@ -24,6 +24,9 @@ type shelf struct {
 	index  *index
 	marks  patchMarks
 	hashes [fanout][32]byte
+	// bindings has the hash of each page's second part, for the pages in bound. A rotation leaves it unchanged.
+	bindings [fanout][32]byte
+	bound    pageSet
 	// stale and ownsBytes belong to the draft that is changing the shelf.
 	stale     pageSet
 	ownsBytes bool
@@ -133,7 +136,11 @@ func (s *shelf) takeBytes(capacity int) {
 
 func (s *shelf) set(slot uint32, e Entry) {
 	page := slot / PageSlots
-	if from, to := s.shapes[page], s.shapeWith(slot, e); !s.held.has(page) {
+	from, to := s.shapes[page], s.shapes[page]
+	if !s.held.has(page) || !s.entry(slot).sameShapeAndBinding(e) {
+		to, s.bound = s.shapeWith(slot, e), s.bound&^(1<<page)
+	}
+	if !s.held.has(page) {
 		s.setPage(page, make([]byte, to.bytes()), len(s.bytes)+to.bytes())
 	} else if from != to {
 		s.setPage(page, reshaped(s.page(page, nil), from, to), len(s.bytes)+to.bytes()-from.bytes())
@@ -148,6 +155,10 @@ func (s *shelf) set(slot uint32, e Entry) {
 	s.cells(slot).write(e)
 	s.markPatch(slot)
 	s.stale |= 1 << page
+}
+
+func (e Entry) sameShapeAndBinding(next Entry) bool {
+	return e.Binding == next.Binding && e.Standing == next.Standing && !next.Address.Addr().Is6()
 }
 
 // shapeWith returns the shape that a slot's page must have once the slot holds an entry.
@@ -171,7 +182,19 @@ func (s *shelf) setPage(page uint32, contents []byte, capacity int) {
 	s.takeBytes(capacity)
 	s.bytes = slices.Replace(s.bytes, s.offset(page), s.offset(page+1), contents...)
 	s.shapes[page], _ = shapeOf(len(contents))
-	s.held, s.stale = s.held|1<<page, s.stale|1<<page
+	s.held, s.stale, s.bound = s.held|1<<page, s.stale|1<<page, s.bound&^(1<<page)
+}
+
+func (s *shelf) rehash(page uint32, room []byte) {
+	shape, contents := s.shapes[page], s.page(page, room)
+	s.hashes[page] = sha256.Sum256(contents[:shape.baseBytes()])
+	if shape.binding == 0 {
+		return
+	}
+	if !s.bound.has(page) {
+		s.bindings[page], s.bound = sha256.Sum256(contents[shape.baseBytes():]), s.bound|1<<page
+	}
+	s.hashes[page] = joinHashes(s.hashes[page], s.bindings[page])
 }
 
 // close ends the editing of a shelf, and returns its hash.
@@ -180,7 +203,7 @@ func (s *shelf) close() [32]byte {
 	children := make([]byte, 0, fanout*sha256.Size)
 	for page := range uint32(fanout) {
 		if s.stale.has(page) {
-			s.hashes[page] = s.shapes[page].hash(s.page(page, room[:0]))
+			s.rehash(page, room[:0])
 		}
 		if s.held.has(page) {
 			children = append(children, s.hashes[page][:]...)
