@@ -68,9 +68,9 @@ var floods = map[string]func(forger *trusttest.Network, head control.Status) wir
 	},
 	"look-ups": func(*trusttest.Network, control.Status) wire.Message { return &wire.Lookup{Name: "kept"} },
 	"unasked entries": func(*trusttest.Network, control.Status) wire.Message {
-		return &wire.Changes{Changes: make([]roster.Change, wire.PagesPerPull*roster.PageSlots)}
+		return &wire.Changed{Changes: make([]roster.Change, wire.PagesPerPull*roster.PageSlots)}
 	},
-	rosterRequests: func(*trusttest.Network, control.Status) wire.Message { return &wire.PullChanges{} },
+	rosterRequests: func(*trusttest.Network, control.Status) wire.Message { return &wire.PullPages{} },
 }
 
 // rosterRequests are answered only after a pull of checkpoints.

@@ -68,7 +68,7 @@ func overhear(ctx context.Context, address, member string, mode wire.PullMode) (
 	for in := bufio.NewReader(io.TeeReader(link, &heard)); ; {
 		m, err := wire.Read(in)
 		switch m.(type) {
-		case *wire.Blocks, *wire.Pages, *wire.Run, *wire.Changes, *wire.Changed, *wire.Sources:
+		case *wire.Blocks, *wire.Pages, *wire.Run, *wire.Changed, *wire.Sources:
 			return fmt.Sprintf("%T", m), nil
 		}
 		if bytes.Contains(heard.Bytes(), []byte(member)) {

@@ -2,22 +2,10 @@ package roster
 
 import (
 	"bytes"
-	"encoding/binary"
-	"hash/crc32"
 	"iter"
 
 	"meshlock/internal/core/codec"
 )
-
-const (
-	// One checksum covers checksumSlots entries. It only finds what has changed: the
-	// root decides whether that was all.
-	checksumSlots = 4
-	// PageChecksumBytes is the size of one page's checksums.
-	PageChecksumBytes = PageSlots / checksumSlots * crc32.Size
-)
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Change is a slot's new entry.
 type Change struct {
@@ -51,37 +39,6 @@ func (h *Change) Code(c *codec.Coder) {
 			c.Reject("an empty standing is left out")
 		}
 	}
-}
-
-// Checksums returns the checksums of up to count pages, starting at first.
-func (r Roster) Checksums(first, count uint32) []byte {
-	var sums []byte
-	room := make([]byte, 0, MaxPageBytes)
-	for index := first; index < min(first+count, r.Pages()); index++ {
-		page, shape := r.page(index, room), r.shape(index)
-		for slot := uint32(0); slot < PageSlots; slot += checksumSlots {
-			from := shape.cells(page, slot)
-			sum := crc32.Checksum(from.base[:checksumSlots*len(from.base)], castagnoli)
-			sums = binary.BigEndian.AppendUint32(sums, crc32.Update(sum, castagnoli, from.binding[:checksumSlots*len(from.binding)]))
-		}
-	}
-	return sums
-}
-
-// Unlike returns the entries of those pages that another roster's Checksums do not match.
-func (r Roster) Unlike(first, count uint32, theirs []byte) []Change {
-	var changes []Change
-	own := r.Checksums(first, count)
-	for at := 0; at < len(own); at += crc32.Size {
-		if end := at + crc32.Size; end <= len(theirs) && bytes.Equal(own[at:end], theirs[at:end]) {
-			continue
-		}
-		from := first*PageSlots + uint32(at/crc32.Size*checksumSlots)
-		for slot := from; slot < min(from+checksumSlots, r.slots); slot++ {
-			changes = append(changes, Change{slot, r.Entry(slot)})
-		}
-	}
-	return changes
 }
 
 // Since returns the changes that lead to r from an earlier roster. It reports false if there are

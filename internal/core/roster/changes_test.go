@@ -57,22 +57,6 @@ func TestChangesLeadFromAnOlderRosterToANewerOne(t *testing.T) {
 		if _, ok := next.Since(old, len(changes)-1); ok && len(changes) > 0 {
 			t.Fatalf("seed %d: Since went over its limit", seed)
 		}
-		if !ok {
-			continue
-		}
-		changes = nil
-		for first := uint32(0); first < next.Pages(); first += 7 {
-			changes = append(changes, next.Unlike(first, 7, old.Checksums(first, 7))...)
-		}
-		most := 4*(changed+1) + added
-		for page := range old.Pages() {
-			if len(old.Page(page)) != len(next.Page(page)) { // its tags need other room
-				most += roster.PageSlots
-			}
-		}
-		if len(changes) > most || applied(t, old, changes, next.Slots()).Root() != next.Root() {
-			t.Fatalf("seed %d: checksums found %d entries for %d changed and %d added", seed, len(changes), changed, added)
-		}
 	}
 }
 
@@ -139,43 +123,6 @@ func TestRunsRebuildARosterThatCanBeEdited(t *testing.T) {
 	}
 }
 
-// BenchmarkCatchingUp is both ends' work for 5,000 changes to 400,000 slots, but for the link and the disk.
-func BenchmarkCatchingUp(b *testing.B) {
-	r := rand.New(rand.NewPCG(1, 0))
-	old := edited(r, roster.Roster{}, 0, 400_000, false)
-	next := edited(r, old, 5000, 0, false)
-	for name, fetch := range map[string]func(*roster.Draft, uint32) (bytes int){
-		"pages": func(draft *roster.Draft, first uint32) (bytes int) {
-			for i := first; i < min(first+roster.RunPages, next.Pages()); i++ {
-				if bytes += 16; old.PageHash(i) != next.PageHash(i) {
-					page := next.Page(i)
-					_, bytes = draft.SetPage(i, page), bytes+len(page)
-				}
-			}
-			return bytes
-		},
-		"changes": func(draft *roster.Draft, first uint32) int {
-			sums := old.Checksums(first, roster.RunPages)
-			changes := next.Unlike(first, roster.RunPages, sums)
-			_ = draft.Apply(changes, next.Slots())
-			return len(sums) + len(codec.Encode(codec.Func(func(c *codec.Coder) { codec.List(c, &changes, len(changes)) })))
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				draft, bytes := old.Edit(), 0
-				for first := uint32(0); first < next.Pages(); first += roster.RunPages {
-					bytes += fetch(draft, first)
-				}
-				if got, err := draft.FinishPages(next.Slots()); err != nil || got.Root() != next.Root() {
-					b.Fatal("another roster", err)
-				}
-				b.ReportMetric(float64(bytes)/1e6, "MB-sent")
-			}
-		})
-	}
-}
-
 // A jump takes some of the changes, and then patches or replaces the pages that still differ. Their widths may change at each step.
 func TestPagesCompleteARosterThatHasTakenOnlySomeChanges(t *testing.T) {
 	for seed := range uint64(300) {
@@ -201,6 +148,29 @@ func TestPagesCompleteARosterThatHasTakenOnlySomeChanges(t *testing.T) {
 		}
 		if table, err := draft.FinishPages(next.Slots()); err != nil || table.Root() != next.Root() {
 			t.Fatalf("seed %d: the roster is wrong: %v", seed, err)
+		}
+	}
+}
+
+// A rotation reuses the hash of its page's bindings.
+func TestRotationsAmongOtherEditsKeepTheRootThatOfThePages(t *testing.T) {
+	for seed := range uint64(20) {
+		r := rand.New(rand.NewPCG(seed, 2))
+		table := edited(r, roster.Roster{}, 0, 1+r.IntN(300), seed%2 == 1)
+		for range 100 {
+			draft := table.Edit()
+			for range 1 + r.IntN(3) {
+				slot, other := r.Uint32N(draft.Slots()), randomEntry(r)
+				if entry := draft.Entry(slot); entry.Occupied() && other.Occupied() && r.IntN(4) > 0 {
+					entry.Fingerprint, entry.Address = other.Fingerprint, other.Address
+					other = entry
+				}
+				if draft.Set(slot, other); draft.Entry(slot) != other {
+					t.Fatalf("seed %d: slot %d has another entry", seed, slot)
+				}
+			}
+			table = draft.Finish()
+			checkAgainstItsPages(t, table)
 		}
 	}
 }

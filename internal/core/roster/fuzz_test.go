@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"meshlock/internal/core/codec"
@@ -36,7 +37,7 @@ func FuzzChanges(f *testing.F) {
 	r := rand.New(rand.NewPCG(1, 0))
 	old := edited(r, edited(r, roster.Roster{}, 0, 2040, false), 30, 0, false)
 	for _, mixed := range []bool{false, true} {
-		changes := edited(r, old, 3, 12, mixed).Unlike(15, 2, old.Checksums(15, 2))
+		changes := slices.Collect(edited(r, old, 3, 12, mixed).Differing(old))
 		f.Add(codec.Encode(changeList(&changes)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -61,19 +62,6 @@ func FuzzRun(f *testing.F) {
 		}
 		if table, err := draft.FinishPages(uint32(slots)); err == nil {
 			checkAgainstItsPages(t, table)
-		}
-	})
-}
-
-// FuzzChecksums answers any checksums with entries that are the roster's own.
-func FuzzChecksums(f *testing.F) {
-	table := edited(rand.New(rand.NewPCG(1, 0)), roster.Roster{}, 0, 300, true)
-	f.Add(uint32(0), table.Checksums(0, 2))
-	f.Fuzz(func(t *testing.T, first uint32, sums []byte) {
-		for _, change := range table.Unlike(first%table.Pages(), roster.RunPages, sums) {
-			if change.Slot >= table.Slots() || change.Entry != table.Entry(change.Slot) {
-				t.Fatalf("slot %d is not the roster's", change.Slot)
-			}
 		}
 	})
 }

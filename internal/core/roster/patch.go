@@ -18,6 +18,8 @@ const (
 	patchHeadBytes = PageSlots / 8
 )
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // HashPage returns the hash of a page, or false if no page has that length.
 func HashPage(page []byte) ([32]byte, bool) {
 	s, valid := shapeOf(len(page))

@@ -21,7 +21,7 @@ var audiences = func() (table [256]audience) {
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.
-			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskVouches{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{},
+			&wire.Pull{}, &wire.PullPages{}, &wire.PullRun{}, &wire.AskFront{}, &wire.AskOwn{}, &wire.AskVouches{}, &wire.AskLanding{}, &wire.AskLandingPages{}, &wire.AskBranch{},
 			&wire.PullManifest{}, &wire.Get{}, &wire.AskEpochs{}, &wire.AskDescent{}, &wire.AskAncestry{},
 			// Sealed headers and authorities, and word of what is large.
 			&wire.Genesis{}, &wire.ReplaysRecords{}, &wire.ReplaysTickets{}, &wire.Ahead{}, &wire.Unsure{}, &wire.Coming{}, &wire.Witness{}, &wire.Forked{}, &wire.Branch{}, &wire.Epochs{}, &wire.Descent{}, &wire.Ancestry{}, &wire.Fresh{},
@@ -44,7 +44,7 @@ var audiences = func() (table [256]audience) {
 // back in any case, but holding the request spares the work, and gets an answer from a later head.
 func isRequest(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullChanges, *wire.PullManifest, *wire.AskOwn, *wire.AskVouches, *wire.AskSources, *wire.Spare, *wire.Door, *wire.Pulse, *wire.DialBack,
+	case *wire.Pull, *wire.PullPages, *wire.PullRun, *wire.PullManifest, *wire.AskOwn, *wire.AskVouches, *wire.AskSources, *wire.Spare, *wire.Door, *wire.Pulse, *wire.DialBack,
 		*wire.WhereIs, *wire.WhoIs, *wire.AskLanding, *wire.AskLandingPages, *wire.AskBranch, *wire.AskSigners, *wire.SignedQuestion:
 		return true
 	}

@@ -267,8 +267,6 @@ func (f *Feed) Handle(link node.Link, message wire.Message) bool {
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.PullRun:
 		f.servePages(f.hear(link), &pageRequest{m.First, m})
-	case *wire.PullChanges:
-		f.servePages(f.hear(link), &pageRequest{m.First, m})
 	case *wire.Pages, *wire.Run:
 		f.takeAnswer(f.hear(link), func(p *peer) { f.onRoster(p, m) })
 	case *wire.Revouched:

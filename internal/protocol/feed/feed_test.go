@@ -72,7 +72,7 @@ func (w *world) awaitHead(n *feedtest.Node, limit time.Duration) {
 
 func isRoster(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Pages, *wire.Run, *wire.Changes, *wire.Changed:
+	case *wire.Pages, *wire.Run, *wire.Changed:
 		return true
 	}
 	return false

@@ -63,7 +63,7 @@ type runName struct {
 	first  uint32
 }
 
-// A pageRequest is a PullManifest, PullPages, PullRun or PullChanges.
+// A pageRequest is a PullManifest, PullPages or PullRun.
 type pageRequest struct {
 	first   uint32
 	message wire.Message
@@ -258,8 +258,6 @@ func (sv *server) servePages(p *peer, r *pageRequest) {
 		sv.endTransfer(p)
 	case *wire.PullRun:
 		sv.send(p, sv.wholeRun(p.pinned, m.First))
-	case *wire.PullChanges:
-		sv.send(p, wire.Encode(&wire.Changes{Changes: table.Unlike(m.First, wire.PagesPerPull, m.Checksums)}))
 	case *wire.PullPages:
 		sv.send(p, wire.Encode(differingPages(table, m)))
 	}

@@ -197,20 +197,6 @@ func (st *station) Level(link node.Link) bool {
 	return p != nil && p.Height > 0 && max(p.Height, p.Ahead) <= st.Sight().Height() && st.board.HoldsAllOf(&p.Peer)
 }
 
-// Oldest returns the longest-standing link whose other end has a head, or nil.
-func (st *station) Oldest() node.Link {
-	var oldest *peer
-	for _, p := range st.peers {
-		if p.Height > 0 && (oldest == nil || p.since < oldest.since) {
-			oldest = p
-		}
-	}
-	if oldest == nil {
-		return nil
-	}
-	return oldest.Link
-}
-
 // Activity returns how long no bytes have come on a link, how many new heads
 // it has brought, and whether a catch-up is under way on it.
 func (st *station) Activity(link node.Link) (silence time.Duration, delivered int, busy bool) {

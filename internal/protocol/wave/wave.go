@@ -89,9 +89,6 @@ func New(table *neighbour.Table, push func(chosen func(*neighbour.Peer) bool), p
 // Released returns the head of the last wave.
 func (w *Pacer) Released() trust.Head { return w.released }
 
-// Previous returns the height of the wave before that.
-func (w *Pacer) Previous() uint64 { return w.previous }
-
 // Missed reports whether a peer lacks a wave that it should have been sent before the last.
 func (w *Pacer) Missed(p *neighbour.Peer) bool {
 	return p.Height < w.previous && w.leaves[p] == nil && !p.Resting

@@ -5,13 +5,11 @@ import (
 	"meshlock/internal/core/roster"
 )
 
-// These are cheaper ways to fetch a roster than PullPages. Kind 13 announced them to 0.5.0.
+// These are cheaper ways to fetch a roster than PullPages. Releases before 0.9.1 also used kinds 13, 16 and 17.
 
 func init() {
 	define[PullRun](8)
 	define[Run](4 << 20)
-	define[PullChanges](PagesPerPull*roster.PageChecksumBytes + 16)
-	define[Changes](2 << 20)
 	define[Changed](MaxBody)
 }
 
@@ -29,31 +27,6 @@ type Run struct{ roster.Run }
 
 // Kind implements Message.
 func (*Run) Kind() Kind { return 15 }
-
-// PullChanges asks for the entries of PagesPerPull pages, starting at First,
-// that may differ from the asker's own.
-type PullChanges struct {
-	First     uint32
-	Checksums []byte
-}
-
-// Kind implements Message.
-func (*PullChanges) Kind() Kind { return 16 }
-
-// Code implements codec.Value.
-func (m *PullChanges) Code(c *codec.Coder) {
-	codec.Uint(c, &m.First)
-	c.Bytes(&m.Checksums, PagesPerPull*roster.PageChecksumBytes)
-}
-
-// Changes answers PullChanges.
-type Changes struct{ Changes []roster.Change }
-
-// Kind implements Message.
-func (*Changes) Kind() Kind { return 17 }
-
-// Code implements codec.Value.
-func (m *Changes) Code(c *codec.Coder) { codec.List(c, &m.Changes, PagesPerPull*roster.PageSlots) }
 
 // MaxChanged is the most entries in a Changed, and LeastChangeBytes is less than any of them takes.
 const MaxChanged, LeastChangeBytes = 1 << 17, 20

@@ -45,7 +45,7 @@ func newWideFleet(t *testing.T, seed uint64, running, pagesEach int, edits ...fu
 
 func isFill(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Run, *wire.Pages, *wire.Changes, *wire.Changed:
+	case *wire.Run, *wire.Pages, *wire.Changed:
 		return true
 	}
 	return false

@@ -34,7 +34,7 @@ type lie func(wire.Message) bool
 
 func isFill(message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Run, *wire.Pages, *wire.Changes, *wire.Changed:
+	case *wire.Run, *wire.Pages, *wire.Changed:
 		return true
 	}
 	return false

@@ -22,7 +22,7 @@ func Questions(about *trust.Credential, height uint64) []wire.Message {
 	return []wire.Message{
 		&wire.Have{}, &wire.Have{SyncSummary: wire.SyncSummary{Height: height + 1}, Follow: 1}, &wire.Spare{},
 		&wire.Pull{Mode: wire.PullBlocks}, &wire.Pull{After: height - 1}, &wire.Pull{Mode: wire.PullCheckpoints},
-		&wire.PullPages{}, &wire.PullRun{}, &wire.PullChanges{}, &wire.AskOwn{},
+		&wire.PullPages{}, &wire.PullRun{}, &wire.AskOwn{},
 		&wire.AskFront{Wants: []roster.Want{{Page: about.Slot / roster.PageSlots}}},
 		&wire.AskSources{Slot: roster.MaxSlots, Depot: trust.DepotOf(about.Depot)},
 		&wire.Lookup{Tag: 1, Slot: about.Slot}, &wire.Lookup{Tag: 2, Name: about.Name},
