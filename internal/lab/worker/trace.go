@@ -15,9 +15,9 @@ import (
 type tracer struct {
 	// tag starts every datagram of denials, and their route follows it.
 	tag [4]byte
-	// heard is the latest such datagram of a signer or a parent.
+	// heard is the latest such datagram.
 	heard source
-	// handling is the shout, or the link that the machine has dialled, whose message the agent is being given.
+	// handling is the link that the machine has dialled, whose message the agent is being given.
 	handling source
 
 	// These describe the taking that is under way, or the last.
@@ -41,11 +41,10 @@ func (t *tracer) probes(hear func(netip.AddrPort, []byte)) func(netip.AddrPort, 
 			case wire.FromParent:
 				t.heard = source{way: record.ParentDatagram, address: from}
 			default:
-				t.handling = source{way: record.Shout, address: from}
+				t.heard = source{way: record.Shout, address: from}
 			}
 		}
 		hear(from, datagram)
-		t.handling = source{}
 	}
 }
 

@@ -102,11 +102,12 @@ const (
 	hailLife = 35 * time.Second
 	// callEvery keeps the wait of a machine that knows no address within P6's five seconds.
 	callEvery = 1500 * time.Millisecond
-	// A head broadcasts a denial after broadcastAfter, when the links have had the processors and the uplink.
-	// Others wait longer, and at random, so that the first to broadcast in a depot is nearly always the only one.
-	// One that was broadcast to waits only for the random part.
-	broadcastAfter, echoAfter = 250 * time.Millisecond, 400 * time.Millisecond
-	// A run of denials is broadcast only up to a burst, and then one in broadcastGap. The links carry them all.
+	// The first root shouts a denial after shoutAllAfter, when the tree has had the processors, and each next root or door a shoutAllStep later.
+	// Any other head waits one or two echoAfter.
+	shoutAllAfter, shoutAllStep, echoAfter = 100 * time.Millisecond, 75 * time.Millisecond, 400 * time.Millisecond
+	// A denial has usually reached a whole depot after broadcastAfter.
+	broadcastAfter = 250 * time.Millisecond
+	// A run of denials is shouted to other depots only up to a burst, and then one in broadcastGap. The links carry them all.
 	broadcastBurst, broadcastGap = 16, 250 * time.Millisecond
 )
 
