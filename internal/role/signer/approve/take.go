@@ -133,5 +133,7 @@ func (a *Approver) add(h *shelf.Held, charged trust.SignerID) {
 
 func (a *Approver) save(h *shelf.Held) {
 	a.shelf.Save(h)
-	a.NameGuests(a.view.Replicas()...)
+	if h.Change() != nil {
+		a.NameGuests(a.view.Replicas()...)
+	}
 }
