@@ -1,6 +1,8 @@
 package observe_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -122,4 +124,49 @@ func TestTheDashboardFollowsASuspension(t *testing.T) {
 	page.shows("on signer1 alone")
 	must(n.signer.Run(n.ctx, "", "resume", "laptop", "--yes"))(t)
 	page.shows("Chain of trust")
+}
+
+// approvedAfter has signer1 propose something, and signer2 approve it once meanwhile has run.
+func (n *network) approvedAfter(meanwhile func(), args ...string) {
+	_, _ = n.signer.Run(n.ctx, "", append(args, "--yes")...) // it exits with 7
+	open := must(localnet.Ask[[]control.Review](n.ctx, n.signer, "proposal", "list"))(n.t)
+	meanwhile()
+	n.eventually("the approval", func() bool {
+		_, err := n.Signers[1].Run(n.ctx, "", "approve", open[0].ID, "--yes")
+		return err == nil
+	})
+}
+
+func TestTheOverviewSaysWhatHasBeenUndone(t *testing.T) {
+	n := start(t, "till", "laptop", "server")
+	page := n.open(n.dashboard())
+	must(n.signer.Run(n.ctx, "", "revoke", "laptop", "--yes"))(t)
+	page.shows("2 of 2 machines enforce it")
+	n.approvedAfter(func() {}, "reinstate", "laptop")
+	page.shows("Reinstated since: laptop in rome")
+	page.lacks("#revocation", "enforce it")
+
+	n.Signers[2].Kill()
+	n.Signers[3].Kill()
+	_, _ = n.signer.Run(n.ctx, "", "suspend", "till", "--yes", "--timeout", "1s") // no quorum seals it
+	page.shows("till (only suspended): denied")
+}
+
+func TestTheDashboardSaysWhatRulesAndTagsDo(t *testing.T) {
+	n := start(t, "till", "laptop")
+	url, file := n.dashboard(), filepath.Join(t.TempDir(), "rules.json")
+	page := n.open(url)
+	const rules = `{"tags": {"warehouse-server": ["signer1"], "live": ["signer1"]}, "rules": [], "tests": [{"from": "live", "to": "live", "deny": ["tcp:22"]}]}`
+	must(0, os.WriteFile(file, []byte(rules), 0o600))(t)
+	n.approvedAfter(func() { page.shows("lists who gains and loses access") }, "rules", "set", file)
+	page.shows("all traffic is refused")
+	page.shows("forbids tcp:22")
+
+	must(n.signer.Run(n.ctx, "", "tag", "till", "--add", "warehouse-server,live", "--yes"))(t)
+	must(n.Signers[1].Run(n.ctx, "", "suspend", "till", "--yes"))(t)
+	page.do(chromedp.Navigate(url + "search?q=till"))
+	page.shows("on signer2 alone if it may give the tags")
+	page.do(chromedp.EmulateViewport(360, 700), chromedp.Navigate(url+"search?q=live%2Bwarehouse-server"))
+	page.shows("till")
+	page.holds(`document.documentElement.scrollWidth <= 360 && [...document.querySelectorAll("td a")].every(a => a.getClientRects().length == 1)`)
 }

@@ -522,7 +522,7 @@ components:
         actor: {type: string}
         permit: {$ref: "#/components/schemas/Key"}
         permit_label: {type: string}
-        signer: {type: string}
+        signer: {type: string, description: "Empty if the change took approvals, since the log does not say who proposed it."}
         height: {type: integer}
 
     Revocation:

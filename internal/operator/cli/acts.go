@@ -212,6 +212,6 @@ func (a *app) printProposed(act control.Act, count string, r revocation) {
 	if len(r.OtherSigners) > 0 && act.Blocks() {
 		a.say("These signers have the budget to do it alone, at once: %s.", strings.Join(r.OtherSigners, ", "))
 	} else if len(r.OtherSigners) > 0 {
-		a.say("The suspension is %s's, which can end it alone%s.", r.OtherSigners[0], ifGranter(r.Machines...))
+		a.say("The suspension is %s's, which can end it alone%s.", r.OtherSigners[0], control.IfGranter(r.Machines...))
 	}
 }

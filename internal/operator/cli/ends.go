@@ -69,7 +69,11 @@ func (a *app) planReplacement(request *control.TokenRequest, text string) error 
 	}
 	old := &shown.Machine
 	if old.Gone() {
-		return control.Errorf(control.Refused, "%s has gone already: %s", old.Name, old.Reason).WithHint("its name is free, so an ordinary token will do, with `meshlock join --name`")
+		token := "an ordinary token"
+		if len(old.Tags) > 0 {
+			token = "a token with `--tag " + tagsCell(old.Tags) + "`"
+		}
+		return control.Errorf(control.Refused, "%s has gone already: %s", old.Name, old.Reason).WithHint("its name is free, so %s will do, with `meshlock join --name`", token)
 	} else if old.Target().StandsIn() {
 		return control.Errorf(control.Refused, "%s cannot be replaced: %s", old.Name, old.Reason).WithHint("revoke it, and join with an ordinary token")
 	}

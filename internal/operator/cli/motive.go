@@ -21,19 +21,18 @@ func motiveFlags(cmd *cobra.Command, motive *control.Motive) {
 // decisionRows are those that `show` adds for a machine that is revoked or suspended, or has been reinstated.
 func decisionRows(table terminal.Table, m *control.Machine) {
 	decision := m.Revoked
-	if m.Suspended != nil && m.Suspended.Height > 0 {
+	suspended := m.Suspended != nil && !m.Revoking()
+	if suspended && m.Suspended.Height > 0 {
 		decision = &m.Suspended.Decision
 	}
 	if decision != nil {
 		table.Row("when", decision.Time.Format(time.RFC3339)+", by the coordinator's clock")
 		if note := decision.Note; note != nil {
-			table.Row("why", fmt.Sprintf("%s (noted by %s at height %d)", note, note.Signer, note.Height))
+			table.Row("why", fmt.Sprintf("%s (%s)", note, note.Noted()))
 		}
 	}
-	if m.Suspended != nil && m.Suspended.Resumer != "" {
-		table.Row("resume", "on "+m.Suspended.Resumer+" alone"+ifGranter(*m)+", or with approvals")
-	} else if m.Suspended != nil {
-		table.Row("resume", "with approvals")
+	if suspended {
+		table.Row("resume", m.HowToResume())
 	}
 	for _, r := range m.Returns {
 		table.Row("earlier", "revoked "+r.Revoked.Describe())

@@ -29,14 +29,6 @@ func tagsInRow(row sheet.Row) []string {
 // tagsCell lists tags in a table or a CSV file.
 func tagsCell(tags []string) string { return strings.Join(tags, ",") }
 
-// ifGranter qualifies what one signer may do alone to some machines.
-func ifGranter(machines ...control.Machine) string {
-	if slices.ContainsFunc(machines, func(m control.Machine) bool { return len(m.Tags) > 0 }) {
-		return " if it may give the tags"
-	}
-	return ""
-}
-
 // andCell returns a table's row, with a last cell only if that column is shown.
 func andCell(shown bool, last string, cells ...any) []any {
 	if shown {

@@ -233,6 +233,22 @@ func (m *Machine) Gone() bool { return m.State == StateRevoked || m.State == Sta
 // Revoking reports whether the machine is blocked by anything but a suspension that has yet to be sealed.
 func (m *Machine) Revoking() bool { return m.State == StateBlocked && !m.Suspending }
 
+// HowToResume says who may end a suspended machine's suspension.
+func (m *Machine) HowToResume() string {
+	if m.Suspended.Resumer == "" {
+		return "with approvals"
+	}
+	return "on " + m.Suspended.Resumer + " alone" + IfGranter(*m) + ", or with approvals"
+}
+
+// IfGranter qualifies what one signer may do alone to some machines.
+func IfGranter(machines ...Machine) string {
+	if slices.ContainsFunc(machines, func(m Machine) bool { return len(m.Tags) > 0 }) {
+		return " if it may give the tags"
+	}
+	return ""
+}
+
 // A LookUp asks for the machines that some texts name, without their chains of signatures.
 type LookUp struct {
 	Texts []string `json:"texts"`

@@ -32,8 +32,16 @@ type Note struct {
 	Motive
 	PermitLabel string `json:"permit_label,omitempty"`
 	Signer      string `json:"signer"`
-	// Height is that of the update that signs it, or 0 in a proposal. Signer is the one that made that update, or one of its approvers.
+	// Height is that of the update that signs it, or 0 in a proposal. Signer made that update, and is empty if it took approvals.
 	Height uint64 `json:"height"`
+}
+
+// Noted says by whom and where.
+func (n *Note) Noted() string {
+	if n.Signer == "" {
+		return fmt.Sprintf("approved at height %d", n.Height)
+	}
+	return fmt.Sprintf("noted by %s at height %d", n.Signer, n.Height)
 }
 
 // String quotes the texts, since they are a caller's own words.

@@ -94,7 +94,7 @@ var classes = []struct {
 	{trust.ErrRelay, control.NeedsApprovals, ""},
 	{trust.ErrTooFewApprovals, control.NeedsApprovals, "`meshlock proposal list` shows who has approved"},
 	{trust.ErrOldAgents, control.Refused, "upgrade the agents that `meshlock fleet` counts as old, and approve `meshlock policy set --end-old-agents`; until then, `revoke` shuts a machine out, and `reinstate` lets a revoked one back in"},
-	{trust.ErrNameTaken, control.Refused, "revoke the machine that has it, or pass another --name to a machine that joins"},
+	{trust.ErrNameTaken, control.Refused, "choose another name, or first rename the machine that has it; a swap goes through a free name. `meshlock token create --replaces NAME` is for a machine that takes another's place"},
 	{trust.ErrUnknownTag, control.Invalid, "`meshlock rules tags` lists the tags"},
 	{signer.ErrKeepInstead, control.Refused, "repeat the removal here with the same cut-off and `--keep IDENTITY`, which makes a proposal"},
 	{trust.ErrTagNotGranted, control.Refused, "`meshlock rules tags` says which signers may; if none may, let the machine join without the tag, and propose it with `meshlock tag`"},

@@ -13,3 +13,10 @@ func TestADepotOfMobileMachinesThatAreOffRaisesNoAlarm(t *testing.T) {
 		t.Errorf("vans is unheard: %t, and york: %t", isUnheard(vans), isUnheard(york))
 	}
 }
+
+func TestAResumptionBringsTheNextPollForward(t *testing.T) {
+	p := polls{suspended: 1}
+	if p.pause(&overview{Status: &control.Status{Suspended: 1}}) != pollEvery || p.pause(&overview{Status: &control.Status{}}) != pollSoon {
+		t.Error("the last answer of a resumed machine stands for the wrong time")
+	}
+}

@@ -34,6 +34,8 @@ type polls struct {
 	// due is the height that machines have had the time to reach, and next will be that from nextAt on.
 	due, next uint64
 	nextAt    time.Time
+	// suspended counts the machines that were at the last poll. One that is resumed has last said that it passes no traffic.
+	suspended int
 	// height and denied are what the last asked machines to confirm, and reached says that it could get to them.
 	height  uint64
 	denied  []string
@@ -86,7 +88,7 @@ func (p *polls) hasNews(o *overview) bool {
 
 func (p *polls) pause(o *overview) time.Duration {
 	switch {
-	case p.hasNews(o):
+	case p.hasNews(o), o.Status.Suspended < p.suspended:
 		return pollSoon
 	case o.Fleet.Unanswered() > 0: // after an outage, machines take a moment to link again
 		return min(max(p.last.at.Sub(p.opening.at), pollSoon), pollEvery)
@@ -103,7 +105,7 @@ func (p *polls) poll(ctx context.Context, client *control.Client, o *overview) e
 	if p.hasNews(o) {
 		p.news = p.last
 	}
-	p.height, p.denied, p.reached = o.Status.Height, o.Denied, o.Status.ReachesFleet()
+	p.height, p.denied, p.suspended, p.reached = o.Status.Height, o.Denied, o.Status.Suspended, o.Status.ReachesFleet()
 	return nil
 }
 

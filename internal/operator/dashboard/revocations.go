@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"meshlock/internal/core/trust"
@@ -14,6 +15,8 @@ const logPages, logPage = 5, 1000
 // revocations finds the newest in the log, however far back it is, and reads no block twice.
 type revocations struct {
 	newest *control.LogEntry
+	// reinstated has the reinstatements that have been read, by their updates.
+	reinstated map[trust.Hash]control.LogEntry
 	// Blocks below read have been looked at. So have those from before up to top, while a search is under way.
 	read, before, top uint64
 }
@@ -41,13 +44,21 @@ func (r *revocations) follow(ctx context.Context, client *control.Client, recent
 }
 
 func (r *revocations) take(page []control.LogEntry) {
+	if r.reinstated == nil {
+		r.reinstated = map[trust.Hash]control.LogEntry{}
+	}
+	for _, e := range page {
+		if e.Kind == trust.KindReinstate.String() {
+			r.reinstated[e.Update] = e
+		}
+	}
 	i := slices.IndexFunc(page, isRevocation)
 	if i >= 0 {
 		newest := page[i]
 		newest.Items = nil
 		for _, e := range page[i:] { // within its budget, a signer revokes each machine by an update of its own
 			if e.Height == newest.Height && isRevocation(e) && slices.Equal(e.By, newest.By) {
-				newest.Items = append(revoked(e), newest.Items...)
+				newest.Items = append(unrefused(e), newest.Items...)
 			}
 		}
 		r.newest = &newest
@@ -57,12 +68,25 @@ func (r *revocations) take(page []control.LogEntry) {
 	}
 }
 
+// reinstatedSince lists the machines that have been reinstated after the newest revocation, which that may have undone.
+func (r *revocations) reinstatedSince() (items []string) {
+	if r.newest == nil {
+		return nil
+	}
+	maps.DeleteFunc(r.reinstated, func(_ trust.Hash, e control.LogEntry) bool { return e.Height <= r.newest.Height })
+	for _, e := range r.reinstated {
+		items = append(items, unrefused(e)...)
+	}
+	slices.Sort(items)
+	return items
+}
+
 func isRevocation(e control.LogEntry) bool {
 	return e.Kind == trust.KindRevoke.String() && (len(e.Refused) == 0 || len(e.Refused) < len(e.Items))
 }
 
-// revoked leaves out the machines that had already gone.
-func revoked(e control.LogEntry) (items []string) {
+// unrefused leaves out the machines that the log passed over.
+func unrefused(e control.LogEntry) (items []string) {
 	for i, item := range e.Items {
 		if !slices.Contains(e.Refused, i) {
 			items = append(items, item)
@@ -77,8 +101,11 @@ func denied(ctx context.Context, client *control.Client, status *control.Status)
 		return nil, nil
 	}
 	machines, err := control.MachinesRoute.Call(ctx, client, control.Query{State: control.StateBlocked})
-	for i := range machines {
-		names = append(names, machines[i].Name)
+	for _, m := range machines {
+		if m.Suspending {
+			m.Name += " (only suspended)"
+		}
+		names = append(names, m.Name)
 	}
 	return names, err
 }

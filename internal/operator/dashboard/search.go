@@ -68,7 +68,7 @@ func (s *source) search(ctx context.Context, status control.Status, q question) 
 		queries = []control.Query{{Name: "*" + q.text + "*", State: control.StateAny}}
 		if result.Machine == nil {
 			queries = slices.Insert(queries, 0, control.Query{Depot: q.text, State: control.StateAny}, control.Query{Signer: q.text, State: control.StateAny},
-				control.Query{Tags: []string{q.text}})
+				control.Query{Tags: strings.Split(q.text, "+")})
 		}
 	}
 	for _, query := range queries {

@@ -41,6 +41,8 @@ type overview struct {
 	HearsSigners bool
 	// Revocation is the newest in the log, unless Searching is set. Denied are the machines whose revocation is not sealed.
 	Revocation *control.LogEntry
+	// Reinstated are the machines that have been since.
+	Reinstated []string
 	Searching  bool
 	Denied     []string
 	Spread     spread
@@ -76,6 +78,7 @@ func (s *source) overview(ctx context.Context, status control.Status) (o *overvi
 		return nil, err
 	}
 	o.Revocation, o.Searching, o.Log = s.revocations.newest, s.revocations.searching(), o.Log[:min(len(o.Log), logShown)]
+	o.Reinstated = s.revocations.reinstatedSince()
 	if o.Denied, err = denied(ctx, s.client, &status); err != nil {
 		return nil, err
 	}

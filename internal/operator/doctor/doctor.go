@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"time"
 
+	"meshlock/internal/edge/disk"
 	"meshlock/internal/edge/home"
 	"meshlock/internal/operator/control"
+	"meshlock/internal/role/agent"
 )
 
 // Level is how bad a finding is.
@@ -81,6 +83,8 @@ func (e *exam) checkProcess(ctx context.Context) {
 		e.found(Failure, "process", control.AsError(err).Hint, "%v", err)
 	case e.isCold():
 		e.found(Warning, "process", "leave a cold signer off, unless it has since been given a vote: `approve --offline` needs no process", "%v", err)
+	case e.config.Role == home.Agent && agent.IsImage(disk.Dir(e.dir.Data())):
+		e.found(Warning, "process", "leave the agent off on the image, or all copies share one identity; on a copy, it should start at boot", "this disk is ready to clone, and no agent has run on it")
 	case e.neverRan():
 		e.found(Failure, "process", fmt.Sprintf("start it: meshlock signer run --dir %s; but leave a cold signer off, since `approve --offline` needs no process", e.dir), "%v", err)
 	default:

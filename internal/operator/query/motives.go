@@ -100,8 +100,11 @@ func (s Scribe) Note(u *trust.Update, height uint64) *control.Note {
 	if motive == (control.Motive{}) {
 		return nil
 	}
-	names, _ := s.deciders(u)
-	return s.labelled(&control.Note{Motive: motive, Signer: names[0], Height: height})
+	note := &control.Note{Motive: motive, Height: height}
+	if len(u.Approvals) == 0 { // the log does not say which approver wrote a proposal
+		note.Signer = Deciders(s.Authority, u)[0]
+	}
+	return s.labelled(note)
 }
 
 func (s Scribe) labelled(note *control.Note) *control.Note {

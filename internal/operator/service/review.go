@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -99,7 +100,7 @@ func listDenied(line func(string, ...any), review control.Review) {
 // DescribeNote gives a note its line, unless it is nil.
 func DescribeNote(line func(string, ...any), note *control.Note) {
 	if note != nil {
-		line("At height %d, %s noted: %s.", note.Height, note.Signer, note)
+		line("At height %d, %s noted: %s.", note.Height, cmp.Or(note.Signer, "approvers"), note)
 	}
 }
 
