@@ -42,7 +42,8 @@ func (t *Tunnel) respondSoon(e *engine, to *initiation) {
 	t.responses.add(func() {
 		began := time.Now()
 		e.respond(to)
-		t.responseTime.Add((int64(min(time.Since(began), time.Second)) - t.responseTime.Load()) / 32)
+		took := min(time.Since(began), 2*workInHand) // one stall must not turn callers away for long
+		t.responseTime.Add((int64(took) - t.responseTime.Load()) / 32)
 		runtime.Gosched() // packets and denials would otherwise wait for the scheduler's 10 ms
 	})
 }
