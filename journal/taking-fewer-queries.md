@@ -39,7 +39,7 @@ No option meets both rules on a host's resolver, so short names remain only wher
 
 ## What still fails
 
-- A host with no route to its resolver sends no packet to divert. A last-resort route for port 53 would give it one, but outside names would then reach a local resolver or time out, and connected sockets would keep a wrong source. It was not built. `status` says that look-ups fail, and `nameserver 100.64.0.0` mends them, as it does `use-vc`.
+- A host with no route to its IPv6 resolver sends no packet to divert. `status` says that look-ups fail, and `nameserver 100.64.0.0` mends them, as it does `use-vc`. IPv4 has [a route of last resort](bugs/bug-filter-16-names-fail-without-a-route.md).
 - An outside name of the form `X.mesh.internal.DOMAIN`, with DOMAIN in the search list, is denied unless it is a server's. The packet is the same as a mesh name's.
 - A container's own search list is unknown to the agent. It denies the longer name if the mesh name is a member's or has just failed. With `ndots` above 2 the list comes first, so a name that no member has goes on to the host's resolver. So does any name with a domain from `LOCALDOMAIN`.
 - A stranger who splits a query over TCP segments, or uses a CNAME, may get a recursive resolver on a member to confirm a name that the stranger has guessed (inferred).

@@ -6,9 +6,9 @@ import (
 	"io"
 	"net"
 
-	"github.com/miekg/dns"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
+	"golang.org/x/sys/unix"
 
 	"meshlock/internal/edge/sockets"
 	"meshlock/internal/edge/tunnel/kernel"
@@ -30,7 +30,8 @@ func (s *Server) Divert() (*kernel.Diversion, error) {
 	}
 	s.sockets = append(s.sockets, datagrams, diversion)
 	go s.serveDatagrams(role{s.answer, only()}, func(room []byte) (datagram, error) {
-		n, session, err := dns.ReadFromSessionUDP(datagrams, room)
+		arrival := make([]byte, 128)
+		n, size, _, from, err := datagrams.ReadMsgUDP(room, arrival)
 		if err != nil {
 			return datagram{}, err
 		} else if n < kernel.PortAt+4 {
@@ -40,8 +41,25 @@ func (s *Server) Divert() (*kernel.Diversion, error) {
 		copy(room[kernel.PortAt:], []byte{0, 1, 0, 0})
 		return datagram{room[:n], func(answer []byte) (int, error) {
 			binary.BigEndian.PutUint16(answer[kernel.PortAt:], port)
-			return dns.WriteToSessionUDP(datagrams, answer, session)
+			return answerFrom(datagrams, answer, arrival[:size], from)
 		}}, nil
 	})
 	return diversion, nil
+}
+
+// answerFrom sends from the address that a query came to. If the host has no route to the resolver, naming loopback will do for one.
+func answerFrom(socket *net.UDPConn, answer, arrival []byte, to *net.UDPAddr) (n int, err error) {
+	const loopback = 1
+	var four ipv4.ControlMessage
+	var six ipv6.ControlMessage
+	if err := errors.Join(four.Parse(arrival), six.Parse(arrival)); err != nil {
+		return 0, err
+	} else if to.IP.To4() == nil {
+		n, _, err = socket.WriteMsgUDP(answer, (&ipv6.ControlMessage{Src: six.Dst}).Marshal(), to)
+		return n, err
+	}
+	if n, _, err = socket.WriteMsgUDP(answer, (&ipv4.ControlMessage{Src: four.Dst}).Marshal(), to); errors.Is(err, unix.ENETUNREACH) {
+		n, _, err = socket.WriteMsgUDP(answer, (&ipv4.ControlMessage{Src: four.Dst, IfIndex: loopback}).Marshal(), to)
+	}
+	return n, err
 }

@@ -83,7 +83,7 @@ func (c config) chains(own netip.Addr, guests ...guestRange) []chain {
 	passing := func(interfaceKey expr.MetaKey) [][]expr.Any {
 		return [][]expr.Any{onInterface(interfaceKey, c.name), onInterface(interfaceKey, "lo")}
 	}
-	in, out := passing(expr.MetaKeyIIFNAME), passing(expr.MetaKeyOIFNAME)
+	in, out := passing(expr.MetaKeyIIFNAME), slices.Insert(passing(expr.MetaKeyOIFNAME), 0, c.undiverted())
 	var tracked [][]expr.Any
 	if own.IsValid() {
 		for _, guest := range guests {

@@ -201,7 +201,7 @@ func (c config) keepRouted(found []route, whole bool, link int, own netip.Addr) 
 	if err != nil {
 		return err
 	}
-	return cmp.Or(c.checkRouted(parts[0], earlier, found, link), unread)
+	return cmp.Or(c.checkRouted(parts[0], earlier, found, link), unread, keepLastResort(link))
 }
 
 // A Clash is a network of the host's that lies in the mesh's range, and that the fence cuts off.
