@@ -11,5 +11,5 @@ An answer names a near machine twice. Agents of 0.10.0 pass that on unchanged, a
 
 ## What it costs, and what is left
 
-- A machine is never suspended if it runs with `--direct`, is logged at a forwarded port, or has only neighbours of 0.10.0.
+- A machine is never suspended if it runs with `--direct`, is logged at a forwarded port, dials from another address than its logged one, or has only neighbours of 0.10.0.
 - Twin sites can still pass for one if a machine's last neighbour moves to the twin during the cut, or if the sites forward ports to each other over a private network. Ephemeral machines still go by their site's name.
