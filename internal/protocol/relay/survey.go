@@ -249,10 +249,15 @@ func (r *Relay) answers(s *survey, t *tie) bool {
 // A machine that is short of processor time stalls again while it waits for the routine ones, and would never be sure.
 func (r *Relay) collect() (news bool) {
 	s, returned := r.survey, false
+	isNew := func(t *tie) bool {
+		return r.survey == s && r.answers(s, t) && !slices.ContainsFunc(s.answered, func(other *tie) bool { return other.link.Peer() == t.link.Peer() })
+	}
+	if s == nil || !slices.ContainsFunc(r.ties, isNew) {
+		return false
+	}
 	r.feed.AfterUrgentBlocks(func() {
 		for _, t := range r.ties {
-			same := func(other *tie) bool { return other.link.Peer() == t.link.Peer() }
-			if s != nil && r.survey == s && r.answers(s, t) && !slices.ContainsFunc(s.answered, same) {
+			if isNew(t) {
 				s.answered, news = append(s.answered, t), true
 				r.feed.SetUnsure(false)
 			}
