@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"meshlock/internal/core/trust"
+	"meshlock/internal/protocol/node"
 	"meshlock/internal/role/agent/gate"
 	"meshlock/internal/role/agent/store"
 )
@@ -21,7 +22,11 @@ func (a *Agent) newGate() *gate.Gate {
 			o.PeerAdded(peer, head)
 		}
 	}
-	return gate.New(gate.Config{Tunnel: a.cfg.Tunnel, Release: a.releasePaths, Added: added, Moved: a.headMoved, Removed: o.PeerRemoved, Parted: o.Parted, Met: o.Met})
+	var waiting node.Timer
+	return gate.New(gate.Config{
+		Tunnel: a.cfg.Tunnel, Release: a.releasePaths, Added: added, Moved: a.headMoved, Removed: o.PeerRemoved, Parted: o.Parted, Met: o.Met,
+		HeldBack: func() { later(a.env, &waiting, pagesDue, a.dropPageless) },
+	})
 }
 
 // enforceBlocks takes up a new head. Applied is the blocks since the last, if they are known.

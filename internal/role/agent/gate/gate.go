@@ -81,6 +81,8 @@ type Config struct {
 	Removed func(peer Peer, cause error)
 	// Moved tells of each higher head, before a packet passes by it.
 	Moved func(head *trust.Sight)
+	// HeldBack tells that a peer has been kept waiting for the pages of others.
+	HeldBack func()
 	// Parted tells that connections with some mesh addresses must end. Met is the peers of an earlier run.
 	Parted func(netip.Prefix)
 	Met    []*trust.Credential

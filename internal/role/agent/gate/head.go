@@ -21,6 +21,16 @@ func (g *Gate) Head() *trust.Sight { return g.head }
 // HeldBack reports whether a peer has been kept waiting because the gate lacks the pages to move its head.
 func (g *Gate) HeldBack() bool { return g.heldBack }
 
+// Pageless returns the live peers whose pages a view's newest checkpoint lacks, if the gate is held back.
+func (g *Gate) Pageless(v View) (peers []*Live) {
+	for _, p := range g.live {
+		if g.heldBack && !v.Head.Known.Knows(p.Credential.Slot) {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
 // keepUp takes the oldest checkpoint of a view that counts, and is no lower than the head.
 func (g *Gate) keepUp(v View) {
 	height := v.Floor
@@ -82,7 +92,9 @@ func (g *Gate) admit(v View, p *Live) (moved bool, err error) {
 	g.keepUp(v)
 	moved = g.follow(v, v.Head.At(p.Credential.Slot), p)
 	if p.terms, err = g.termsAt(v, g.head, p); err != nil {
-		g.heldBack = true
+		if g.heldBack = true; g.config.HeldBack != nil {
+			g.config.HeldBack()
+		}
 	}
 	return moved, err
 }
