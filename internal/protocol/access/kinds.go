@@ -17,7 +17,7 @@ var kindHave, kindPull, kindAskFront = new(wire.Have).Kind(), new(wire.Pull).Kin
 
 var audiences = func() (table [256]audience) {
 	for who, kinds := range [][]wire.Message{
-		callees: {&wire.Have{}, &wire.Spare{}, &wire.Door{}, &wire.Pulse{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskReinstated{}, &wire.AskWhyOut{}, &wire.AskSigners{}, &wire.SignedQuestion{}, &wire.Call{}, &wire.Compare{}},
+		callees: {&wire.Have{}, &wire.Spare{}, &wire.Door{}, &wire.Pulse{}, &wire.DialBack{}, &wire.Reports{}, &wire.AskSources{}, &wire.WhereIs{}, &wire.WhoIs{}, &wire.Whereabouts{}, &wire.AskCredential{}, &wire.AskReinstated{}, &wire.AskWhyOut{}, &wire.AskSigners{}, &wire.SignedQuestion{}, &wire.Call{}, &wire.Compare{}, &wire.Consult{}},
 		authors: {&wire.Proof{}},
 		everyone: {
 			// Requests for what the other end has offered.

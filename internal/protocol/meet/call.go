@@ -29,8 +29,6 @@ type Callee struct {
 	Slot uint32
 	// Addresses returns where it may take Calls.
 	Addresses func() []netip.AddrPort
-	// Keep says that it is a peer on a circuit, for which a better path is wanted.
-	Keep bool
 	// LinksOnly has both ends reach the relay on links, because something between them drops WireGuard's datagrams.
 	LinksOnly bool
 	// Sought says that the machine has already asked its depot for the callee's entry.
@@ -66,6 +64,9 @@ type word struct {
 	// route is what to dial to reach the callee by the way on which it spoke, and direct says that no relay lies on that.
 	route  string
 	direct bool
+	// by is the request whose relay has brought a Decline, and unread says that the two disagree on its key.
+	by     *asked
+	unread bool
 }
 
 // A callState is where a Call stands. It goes back to calling, with a new handshake, if either credential changes, or if a Confirm is refused or gets no reply.
@@ -190,6 +191,22 @@ func (c *Call) Alone() bool {
 // Unheard reports whether the Call was made, and the callee has never spoken.
 func (c *Call) Unheard() bool { return c != nil && c.word.until == 0 }
 
+// Again follows a link on which both gates have passed. The obstacle has gone, so the Call need not wait for its next copy.
+func (c *Call) Again() {
+	switch {
+	case c == nil:
+	case c.state == judging:
+		c.judge()
+	case c.state == calling:
+		c.word.obstacle, c.word.unread = Slowness, false
+		if by := c.word.by; by != nil { // that relay has finished with the old request
+			c.askAnew(by.relay, by.link)
+		} else {
+			c.sendCall()
+		}
+	}
+}
+
 // Cancel ends the Call, and leaves any peer that it has made. It does nothing to a Call that is nil or over.
 func (c *Call) Cancel() {
 	if c != nil && c.state != over {
@@ -216,7 +233,10 @@ func (c *Call) review() {
 	case c.state == judging:
 		c.judge()
 	case c.state == calling && entry.Occupied() && entry.Fingerprint != c.called:
+		c.word.unread = false
 		c.begin()
+	default:
+		c.seekEntry()
 	}
 }
 
@@ -253,12 +273,10 @@ func (c *Call) transmit() {
 func (c *Call) resend() {
 	m, now := c.m, c.m.Uptime()
 	switch late := now >= c.deadline; {
-	case late && c.callee.Keep:
-		return
 	case late && c.state == confirming:
 		c.begin()
 		return
-	case late || c.state == confirming || c.callee.Keep || m.mayResend(): // a peer without UDP must not use up the copies of other calls
+	case late || c.state == confirming || m.mayResend(): // a peer without UDP must not use up the copies of other calls
 		c.transmit()
 	}
 	if m.soleWay() || now-c.sentAt >= (circuit.PerDepot-1)*c.wait {
@@ -268,6 +286,7 @@ func (c *Call) resend() {
 		c.wait = min(c.wait, c.deadline-now)
 	}
 	c.timer = m.After(c.wait, c.resend)
+	c.seekEntry()
 }
 
 func (c *Call) take(from way, datagram []byte) {
@@ -307,16 +326,16 @@ func (c *Call) hear(w word) {
 // declined takes the callee's reason. That is zero if the Decline cannot be read, since the two disagree on the callee's fingerprint.
 // A callee that is busy or behind answers unasked, so further copies only make up for a loss.
 func (c *Call) declined(reason greeting.Reason, w word) {
-	m, slot := c.m, c.callee.Slot
+	m := c.m
 	m.resentUntil -= resentLife
 	c.route.trip, c.wait = cmp.Or(c.route.trip, m.Uptime()-c.sentAt), max(c.wait, 2*resendAfter)
 	wait := c.wait
 	switch w.obstacle = Slowness; {
 	case reason == greeting.Busy && w.direct:
 		wait = node.Jitter(m, longestLead/2, longestLead)
-	case reason == greeting.Busy, reason == 0 && m.awaits(slot, 0):
+	case reason == greeting.Busy:
 	case reason == 0:
-		w.obstacle = Unjudged
+		w.unread = true
 	case reason == greeting.Behind: // a callee of 0.10.0 says so at once, before its depot has had any time
 		w.obstacle, w.from = Declined, c.deadline
 	default:
@@ -325,6 +344,15 @@ func (c *Call) declined(reason greeting.Reason, w word) {
 	c.timer.Stop()
 	c.timer = m.After(wait, c.resend)
 	c.hear(w)
+	c.seekEntry()
+}
+
+// seekEntry follows a Decline that could not be read. Either end's depot may bring the callee's present credential.
+func (c *Call) seekEntry() {
+	if w, slot := c.word, c.callee.Slot; w.unread && c.m.Uptime() < w.until && !c.m.awaits(slot, c.m.cfg.Head().At(slot).Height()+1) {
+		w.obstacle, w.unread = Unjudged, false
+		c.hear(w)
+	}
 }
 
 // answered takes an Answer. Route gives the new session the path on which that came.
@@ -338,7 +366,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	took := cmp.Or(c.route.trip, max(0, m.Uptime()-c.sentAt))
 	m.roundTrip = (cmp.Or(m.roundTrip, took) + took) / 2
 	s := m.newSession(theirs, channel, took)
-	s.Caller, s.Keep, s.record = true, c.callee.Keep, c.record
+	s.Caller, s.record = true, c.record
 	route(s)
 	c.state, c.session = judging, s
 	c.judge()
@@ -368,7 +396,7 @@ func (c *Call) judge() {
 
 func (c *Call) sendConfirm(own *greeting.Greeting, admit func(*Session) error) {
 	s, now := c.session, c.m.Uptime()
-	own.Relayed, own.Keep = s.relayed(), s.Keep
+	own.Relayed = s.relayed()
 	c.state, c.confirm, s.began = confirming, s.channel.Confirm(own), now
 	c.confirms++
 	c.sentAt, c.deadline = now, max(c.deadline, now+c.backedOff(2*c.pause()))
@@ -406,16 +434,12 @@ func (c *Call) neededHeight() uint64 {
 
 // settle takes the callee's verdict.
 func (c *Call) settle(accepted bool) {
-	switch {
-	case accepted:
+	if accepted {
 		c.Cancel()
-		c.session.accept()
+		c.session.accepted = true
 		c.callee.Done(c.session)
-	case c.callee.Keep:
-		c.Cancel()
-		c.m.Release(c.callee.Slot)
-	default:
-		c.m.cfg.Gate.Lost(c.callee.Slot, errRefused)
-		c.hear(word{obstacle: Declined, route: c.session.LinkAddress()})
+		return
 	}
+	c.m.cfg.Gate.Lost(c.callee.Slot, errRefused)
+	c.hear(word{obstacle: Declined, route: c.session.LinkAddress()})
 }

@@ -4,9 +4,9 @@
 // the callee through its depot's doors. A callee that was rung answers to the relay and then straight to the
 // caller, which opens its NAT. The caller's Confirm takes both ways back, with WireGuard's handshake right behind it.
 //
-// An end that is behind says so, and the contact waits while its depot brings it the other's entry. An end without UDP sends the
-// same datagrams on a link to the relay. Only for a refusal, or an end that has no other source, does a Call tell
-// its owner to dial the callee. Package greeting has the formats, and package exchange the relay's side.
+// The contact waits while the depot of an end that is behind brings it the other's entry. An end without UDP sends the
+// same datagrams on a link to the relay. Only for a refusal, or an end whose depot has failed it, does a Call give
+// its owner a reason to dial the callee, and even then it goes on. Package greeting has the formats, and package exchange the relay's side.
 //
 //	call.go         the caller's states, until it knows that it has been let in
 //	route.go        where the copies of a Call go
@@ -17,7 +17,6 @@
 //	held.go         the Calls that wait at a callee which is behind
 //	session.go      the paths to a peer
 //	relaylink.go    doing without UDP
-//	oldcircuits.go  moving a pair from a circuit to a session
 package meet
 
 import (
@@ -117,8 +116,6 @@ type Meetings struct {
 
 	sessions map[greeting.ID]*Session
 	bySlot   map[uint32]*Session
-	// circuits holds the peers that have paths of package circuit, by slot.
-	circuits map[uint32]*onCircuit
 }
 
 // New wraps an Env. The machine must call Review after each head.
@@ -126,7 +123,7 @@ func New(env node.Env, cfg Config) *Meetings {
 	return &Meetings{
 		Env: env, cfg: cfg, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
 		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{},
-		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, circuits: map[uint32]*onCircuit{}, links: map[uint32]*relayLink{},
+		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, links: map[uint32]*relayLink{},
 	}
 }
 
@@ -250,15 +247,12 @@ func (m *Meetings) Release(slot uint32) {
 	}
 	if s.relayed() {
 		s.timer.Stop()
-		m.publish(slot)
+		m.cfg.Tunnel.SetPaths(s.Endpoint, nil)
 	}
 	if c := m.calling[slot]; c != nil && c.session == s && c.state == confirming {
 		c.retry()
 	}
 }
-
-// Has reports whether the peer in a slot has a session.
-func (m *Meetings) Has(slot uint32) bool { return m.bySlot[slot] != nil }
 
 // Via returns the path to the peer in a slot, if its session sends through a relay.
 func (m *Meetings) Via(slot uint32) (via circuit.Via, relayed bool) {

@@ -71,11 +71,11 @@ func (c *Call) sendCall() {
 	if r.copies++; len(r.untried) == 0 {
 		r.untried = m.cfg.Toward(c.callee.Slot)
 	}
-	onlyRelays := len(r.untried) > 0 && (c.callee.Keep || c.callee.LinksOnly || c.record.holds(m.Uptime()))
+	onlyRelays := len(r.untried) > 0 && (c.callee.LinksOnly || c.record.holds(m.Uptime()))
 	switch {
 	case c.callee.LinksOnly, !onlyRelays && (c.present() || r.copies == 1 && c.looksDirect()):
 		relays = 0
-	case r.copies >= circuit.PerDepot && !c.callee.Keep && c.Lead() > 0:
+	case r.copies >= circuit.PerDepot && c.Lead() > 0:
 		relays = 2
 	}
 	for range min(relays, len(r.untried)) {
@@ -108,7 +108,7 @@ func (c *Call) looksDirect() bool {
 // needsLink reports whether datagrams seem to reach no relay. A relay whose callee is silent says that it is ringing.
 func (c *Call) needsLink() bool {
 	r := &c.route
-	return c.callee.LinksOnly || !c.callee.Keep && len(r.asked) > 0 && !r.hasUDP && (c.m.LacksUDP() || c.m.doubtsUDP(r.copies-1, c.began))
+	return c.callee.LinksOnly || len(r.asked) > 0 && !r.hasUDP && (c.m.LacksUDP() || c.m.doubtsUDP(r.copies-1, c.began))
 }
 
 func (c *Call) askByLink() {
@@ -229,7 +229,7 @@ func (c *Call) replied(a *asked, path relayPath, reply *greeting.Reply) {
 	case c.state != calling:
 		if s.relayed() && s.relay.tag == 0 && path.tag != 0 { // the Punch came first, and that path may yet fail
 			if s.relay = path; c.state == confirming {
-				c.m.publish(s.slot())
+				s.publish()
 				s.sendByRelay(c.confirm)
 			}
 		}
@@ -244,7 +244,7 @@ func (c *Call) replied(a *asked, path relayPath, reply *greeting.Reply) {
 			c.sentAt = max(c.sentAt, a.link.openedAt)
 		}
 		if path.tag == 0 {
-			c.declined(c.outgoing.ReadDecline(reply.Datagram), word{route: circuit.Address(a.relay.Machine.Slot, c.callee.Slot)})
+			c.declined(c.outgoing.ReadDecline(reply.Datagram), word{route: circuit.Address(a.relay.Machine.Slot, c.callee.Slot), by: a})
 			return
 		}
 		c.answered(reply.Datagram, func(s *Session) {

@@ -32,7 +32,7 @@ type Session struct {
 	// Endpoint is what WireGuard is to know the peer by. That is a stand-in if there is a choice of paths.
 	Endpoint  netip.AddrPort
 	RoundTrip time.Duration
-	// Caller says that this end called, and Keep that the two were peers already.
+	// Caller says that this end called, and Keep that a caller of 0.10.0 is moving a live peer off a circuit.
 	Caller, Keep bool
 
 	m       *Meetings
@@ -130,17 +130,9 @@ func (s *Session) AskForLink() { s.send(greeting.WantLink) }
 
 func (s *Session) start() {
 	if s.relayed() {
-		s.m.publish(s.slot())
+		s.publish()
 		s.pause = max(resendAfter, 2*s.RoundTrip)
 		s.timer = s.m.After(s.pause, s.tick)
-	}
-}
-
-// accept follows the callee's first word to the caller.
-func (s *Session) accept() {
-	s.accepted = true
-	if s.Keep {
-		s.m.publish(s.slot())
 	}
 }
 
@@ -155,7 +147,7 @@ func (s *Session) tick() {
 	}
 	if s.candidate.trial {
 		s.candidate.trial = false
-		s.m.publish(s.slot())
+		s.publish()
 	}
 	s.pause = min(backOff*s.pause, circuit.KeepAlive)
 	if settled || s.pause > circuit.KeepAlive/2 {
@@ -164,8 +156,9 @@ func (s *Session) tick() {
 	s.timer = s.m.After(s.pause, s.tick)
 }
 
-// paths puts last the path that is to carry the traffic.
-func (s *Session) paths() (paths []lane.Path) {
+// publish gives the tunnel the session's paths. The last one carries the traffic.
+func (s *Session) publish() {
+	var paths []lane.Path
 	if c := s.candidate; c.From.IsValid() {
 		paths = append(paths, lane.Path{To: c.From, At: c.At, Bound: true, Trial: c.trial, Unproved: !c.heard})
 	}
@@ -177,7 +170,7 @@ func (s *Session) paths() (paths []lane.Path) {
 	if s.direct.From.IsValid() {
 		paths = append(paths, lane.Path{To: s.direct.From, At: s.direct.At, Bound: true})
 	}
-	return paths
+	s.m.cfg.Tunnel.SetPaths(s.Endpoint, paths)
 }
 
 // send sends a note on the path that carries the traffic.
@@ -243,7 +236,7 @@ func (s *Session) learn(from way, tag lane.Tag) {
 func (s *Session) acknowledge(from way, tag lane.Tag) {
 	if s.relayed() {
 		s.learn(from, tag)
-		s.m.publish(s.slot())
+		s.publish()
 	}
 	switch {
 	case tag != 0 && from.From == s.relay.Address:
@@ -272,7 +265,7 @@ func (s *Session) takeNote(from lane.Origin, datagram []byte) {
 		s.probed(from, number)
 	case note.Kind == greeting.Echo && direct && from.From == s.candidate.From && note.Echoed >= s.candidate.firstProbe:
 		s.direct, s.directSince, s.candidate = from, s.m.Uptime(), candidate{}
-		s.m.publish(s.slot())
+		s.publish()
 	case note.Kind == greeting.WantLink && s.Caller:
 		s.m.cfg.Gate.LinkWanted(s)
 	}
@@ -289,6 +282,6 @@ func (s *Session) probed(from lane.Origin, number uint64) {
 	default:
 		s.candidate = candidate{Origin: from, heard: true, firstProbe: s.channel.Next()}
 	}
-	s.m.publish(s.slot())
+	s.publish()
 	s.echo(from, number)
 }

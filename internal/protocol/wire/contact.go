@@ -16,6 +16,7 @@ const (
 	kindWhereabouts
 	kindWhoIs
 	kindNameAt
+	kindConsult
 )
 
 func init() {
@@ -25,16 +26,26 @@ func init() {
 	define[Whereabouts](1 << 10)
 	define[WhoIs](trust.MaxName + 8)
 	define[NameAt](8)
+	define[Consult](8)
 }
 
+// Consult comes before a dialler's Hello, and says that the link is to make no peers. Agents of 0.10.0 and older skip it.
+type Consult struct{}
+
+// Code implements codec.Value.
+func (*Consult) Code(*codec.Coder) {}
+
+// Kind implements Message.
+func (*Consult) Kind() Kind { return kindConsult }
+
 // Hello shows a credential, whose identity must be the link's key. The dialler
-// sends it first. The other side sends its own only after it has added the
-// dialler as a peer. Either sends it again if its credential changes.
+// sends it first. The other side sends its own only after the dialler has
+// passed its gate. Either sends it again if its credential changes.
 type Hello struct {
 	Credential trust.Credential
 	// Height is that of a head which holds the credential.
 	Height uint64
-	// TunnelPort is for WireGuard, at the IP address of this link.
+	// TunnelPort is for WireGuard, at the IP address of this link. An answerer gives none unless it has added the dialler as a peer.
 	TunnelPort uint16
 	// Address is where the sender accepts links now.
 	Address netip.AddrPort

@@ -3,13 +3,11 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"time"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/access"
-	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/client"
 	"meshlock/internal/protocol/feed"
 	"meshlock/internal/protocol/meet"
@@ -43,25 +41,27 @@ var (
 	errSurveying = fmt.Errorf("%w: it is asking what it has missed", ErrNotReady)
 )
 
-// A contact is one link on which two machines decide whether to be peers:
+// A contact is one link on which two machines find out why their call has failed, and mend that if they can. The call then makes them peers.
 //
-//	dialler: Hello -->          answerer: gate, add the peer
-//	         gate, add the peer <-- Hello
+//	dialler: Consult, Hello -->     answerer: gate
+//	         gate               <-- Hello
 //
 // That is one round trip after TLS. Either may send TurnedAway instead. A gate
 // that fails at an older head than the other's is run again at each new head.
 // One that fails by a denial is run again for as long as the contact's patience lasts.
-// Once they are peers, the link stays until each has the revocations that the other knew of.
+// Once both have passed, the link stays until each has the revocations that the other knew of.
 type contact struct {
 	agent *Agent
 	link  node.Link
 	want  *want // nil for the answerer
 	// relayed says that this machine has dialled it through a relay.
 	relayed bool
+	// consults says that the dialler has sent Consult. Otherwise the link itself makes peers: see oldcontact.go.
+	consults bool
 
-	open, closed, greeted, admitted bool
-	theirs                          *wire.Hello
-	hellos                          int
+	open, closed, greeted, passed bool
+	theirs                        *wire.Hello
+	hellos                        int
 	// brief says that the dialler needs the link no longer than it takes to compare denials.
 	brief bool
 	// swapped says that the two have compared proofs since the last tick.
@@ -99,7 +99,7 @@ func (c *contact) startOver() {
 	if c.want != nil {
 		c.theirs, c.turnedAway = nil, nil
 	}
-	c.greeted, c.admitted, c.told, c.switchedAt = false, false, false, c.agent.self.since
+	c.greeted, c.passed, c.told, c.switchedAt = false, false, false, c.agent.self.since
 	c.keepForExchange()
 	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is enforced
 }
@@ -124,6 +124,9 @@ func (c *contact) Opened(link node.Link) {
 	if err := c.want.astray(link); err != nil {
 		c.close(err)
 		return
+	}
+	if c.consults = !c.want.makesPeers(); c.consults {
+		node.Send(link, new(wire.Consult))
 	}
 	if c.ready() == nil {
 		c.greet() // before the mark, which alone would be answered as a visitor's
@@ -152,8 +155,10 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 		}
 		// The dialler answers only a changed credential, which shows that the link is still up.
 		c.greeted = c.greeted && c.want != nil && (c.theirs == nil || c.theirs.Credential == m.Credential)
-		c.theirs, c.admitted, c.told, c.turnedAway = m, false, false, nil
+		c.theirs, c.passed, c.told, c.turnedAway = m, false, false, nil
 		c.advance()
+	case *wire.Consult:
+		c.consults = c.consults || c.want == nil
 	case *wire.TurnedAway:
 		c.turnedAway = m
 		c.agent.refusals.keep(Refusal{From: link.Remote(), Height: m.Height, Cause: &TurnedAwayError{m.Refusal, m.NotReady, m.Reason, m.Height}})
@@ -194,13 +199,13 @@ func (c *contact) close(cause error) {
 
 // tick ends a contact that has nothing left to wait for.
 func (c *contact) tick() {
-	if c.swapped = false; c.open && c.theirs != nil && !c.admitted {
+	if c.swapped = false; c.open && c.theirs != nil && !c.passed {
 		if c.advance(); c.closed {
 			return
 		}
 	}
 	now := c.agent.env.Uptime()
-	decided := c.admitted || c.want != nil && (c.want.over || c.told || c.heeded)
+	decided := c.passed || c.want != nil && (c.want.over || c.told || c.heeded)
 	// A slow line is no reason to start again: that would only be slower.
 	slow := c.theirs == nil && c.turnedAway == nil && (!c.open || c.greeted && c.link.Silence() < contactPatience+c.dialTime)
 	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() {
@@ -214,7 +219,7 @@ func (c *contact) tick() {
 		c.agent.relay.AskLinks()
 	}
 	_, _, busy := c.agent.feed.Activity(c.link)
-	if busy = busy || c.awaitsProof() || c.admitted && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
+	if busy = busy || c.awaitsProof() || c.passed && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
 		c.close(errors.New("no answer"))
 		return
 	}
@@ -233,10 +238,10 @@ func (c *contact) advance() {
 	if c.want != nil && !c.greeted && c.ready() == nil {
 		c.greet()
 	}
-	if c.theirs != nil && !c.admitted {
+	if c.theirs != nil && !c.passed {
 		c.judge()
 	}
-	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
+	if c.theirs != nil && !c.passed || c.turnedAway != nil || a.ready() != nil {
 		if a.noteWaiting(); c.needsHeads() {
 			a.feed.Hurry(c.link)
 		}
@@ -302,28 +307,33 @@ func (c *contact) peer() (p *gate.Live) {
 func (c *contact) greet() {
 	a := c.agent
 	c.greeted = true
-	node.Send(c.link, &wire.Hello{Credential: *a.self.credential, Height: a.head.At(a.ownSlot()).Height(), TunnelPort: a.cfg.Tunnel.Port(), Address: a.moving.addressOn(c.link)})
+	hello := &wire.Hello{Credential: *a.self.credential, Height: a.head.At(a.ownSlot()).Height(), Address: a.moving.addressOn(c.link)}
+	if c.want != nil || c.letsIn() {
+		hello.TunnelPort = a.cfg.Tunnel.Port()
+	}
+	node.Send(c.link, hello)
 }
 
-// judge runs the gate on their Hello, and adds the peer if it passes.
+// awaitsVerdict reports whether the dialler has greeted, and has had no answer.
+func (c *contact) awaitsVerdict() bool { return c.greeted && c.theirs == nil && c.turnedAway == nil }
+
+// judge runs the gate on their Hello, and tells them or the call if it passes.
 func (c *contact) judge() {
 	a, credential := c.agent, &c.theirs.Credential
 	if c.want != nil && credential.Slot != c.want.slot {
 		c.close(errOtherAnswers)
 		return
 	}
-	peer := &gate.Live{Peer: Peer{Credential: credential, Endpoint: netip.AddrPortFrom(c.link.Remote().Addr(), c.theirs.TunnelPort)}, Contacted: a.env.Uptime(), RoundTrip: max(c.dialTrip, min(c.link.RoundTrip(), longestRecontactRest/recontactTrips))}
-	if circuit.IsNested(c.link) { // its handshake has also waited for the circuit
-		peer.RoundTrip = min(peer.RoundTrip, c.dialTrip/2)
-	}
-	peer.Pass, c.objection = c.check(credential)
+	var given gate.Pass
+	var peer Peer
+	given, c.objection = c.check(credential)
 	if c.objection == nil && c.told && c.want != nil { // the answerer has taken this machine at its word, and removed it
 		c.theirs, c.told, c.heardAt = nil, false, a.env.Uptime()
 		c.greet()
 		return
 	}
-	if c.objection == nil {
-		c.objection = a.admitByLink(peer, c.link, c.want != nil)
+	if c.objection == nil && c.letsIn() {
+		peer, c.objection = c.admit(given)
 	}
 	if c.objection != nil {
 		if c.want != nil {
@@ -338,7 +348,7 @@ func (c *contact) judge() {
 		}
 		return
 	}
-	c.admitted = true
+	c.passed = true
 	a.feed.Admitted(c.link)
 	if c.want == nil {
 		c.keepUntil = a.env.Uptime() + contactPatience + contactLinger // the dialler hangs up when it is done, or says why not
@@ -347,8 +357,11 @@ func (c *contact) judge() {
 	}
 	a.rotation.rest.used(a.env.Uptime())
 	a.places.note(&a.view, credential.Slot, c.theirs.Address)
-	if c.want != nil || a.denied() == nil { // a dialler that holds the same denial has not let this machine in
-		a.reached(peer.Peer)
+	switch {
+	case peer.Credential == nil && c.want != nil:
+		c.want.goOn()
+	case peer.Credential != nil && (c.want != nil || a.denied() == nil): // a dialler that holds the same denial has not let this machine in
+		a.reached(peer)
 	}
 	if c.want != nil && c.theirs.Height < c.switchedAt {
 		// They answered an earlier greeting, and need this link to follow the switch.
@@ -362,7 +375,7 @@ func (c *contact) judge() {
 
 // hangUpIfDone spares a quick contact between equals its tick.
 func (c *contact) hangUpIfDone() {
-	if c.brief && c.admitted && c.open && c.agent.feed.Even(c.link) {
+	if c.brief && c.passed && c.open && c.agent.feed.Even(c.link) {
 		c.close(nil)
 	}
 }

@@ -19,7 +19,7 @@ func (a inbound) Received(link node.Link, message wire.Message) {
 	}
 	a.wake.look() // before an echo, since this machine may have slept too
 	switch m := message.(type) {
-	case *wire.Hello:
+	case *wire.Hello, *wire.Consult:
 		a.answer(link, m)
 	case *wire.Call:
 		a.exchange.Take(link, m)
@@ -66,7 +66,7 @@ func (a inbound) hangUp(link node.Link) {
 
 // answer makes room for a new contact by ending the oldest that others began,
 // so that idle strangers cannot keep a peer out.
-func (a inbound) answer(link node.Link, hello *wire.Hello) {
+func (a inbound) answer(link node.Link, first wire.Message) {
 	if a.contacts.open >= maxContacts {
 		if i := slices.IndexFunc(a.contacts.all, func(c *contact) bool { return c.want == nil && !c.closed }); i >= 0 {
 			a.contacts.all[i].close(errCrowded)
@@ -76,5 +76,5 @@ func (a inbound) answer(link node.Link, hello *wire.Hello) {
 	c.link, c.open = link, true
 	link.Handle(c)
 	a.feed.Greeted(link)
-	c.Received(link, hello)
+	c.Received(link, first)
 }

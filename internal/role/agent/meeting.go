@@ -17,12 +17,9 @@ import (
 	"meshlock/internal/role/agent/gate"
 )
 
-// This file joins the agent to contacts in datagrams. A want tries one first, and dials a link if that settles nothing.
+// This file joins the agent to contacts in datagrams. A want makes one call, and keeps it until the two are peers.
 
-var (
-	errNotOnCircuit = errors.New("the two are not peers through a relay")
-	errUnconfirmed  = errors.New("it answers, but nothing gets through to its WireGuard port")
-)
+var errUnconfirmed = errors.New("it answers, but nothing gets through to its WireGuard port")
 
 // wrapMeetings returns an Env that also answers calls in datagrams.
 func (a *Agent) wrapMeetings() node.Env {
@@ -44,22 +41,18 @@ func (a *Agent) takeDatagram(from lane.Origin, datagram []byte, done func()) {
 	a.meetings.Hand(from, datagram, done)
 }
 
-// callFirst makes the want's call in datagrams, as soon as the view allows one and no link is being tried.
+// callFirst makes the want's call, as soon as the view allows one. If the callee's newest page is missing, it comes while the Call is under way.
 func (w *want) callFirst() {
 	a := w.agent
-	if w.call != nil || len(w.contacts) > 0 || len(w.waiters) == 0 && !a.hasTurn(w.slot) {
+	if w.call != nil || len(w.waiters) == 0 && !a.hasTurn(w.slot) || w.needsCircuit() {
 		return
 	}
 	lacksPage := !a.knowsLately(w.slot)
-	if lacksPage && !a.catchesUp(w.slot, 0) { // otherwise the page comes while the Call is under way
-		return
-	}
-	linksOnly := a.needsTLS(w.slot)
-	if linksOnly && a.fruitless(w.slot) > maxFruitless && !a.head.Settings().OldAgentsEnded { // the callee may run 0.9.1, which ignores that wish
-		return
+	if lacksPage {
+		a.catchesUp(w.slot, 0)
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.undialled, LinksOnly: linksOnly, Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: a.met})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.undialled, LinksOnly: a.needsTLS(w.slot), Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: a.met})
 }
 
 // lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.
@@ -79,14 +72,16 @@ func (w *want) claim(roundTrip time.Duration) bool {
 	return !w.over && w.hangUpDials()
 }
 
-// hangUpDials leaves the want to its call, and reports true, unless it has already sent a greeting on a link.
+// hangUpDials leaves the want to its call, and reports true, unless a greeting on a link is yet to be answered. An older callee makes a peer for that.
 func (w *want) hangUpDials() bool {
 	addresses := slices.Sorted(maps.Keys(w.contacts))
-	if slices.ContainsFunc(addresses, func(address string) bool { return w.contacts[address].greeted }) {
+	if slices.ContainsFunc(addresses, func(address string) bool { return w.contacts[address].awaitsVerdict() }) {
 		return false
 	}
 	for _, address := range addresses {
-		w.contacts[address].close(errUnconfirmed)
+		if c := w.contacts[address]; !c.greeted {
+			c.close(errUnconfirmed)
+		}
 	}
 	return true
 }
@@ -173,17 +168,14 @@ func (a *Agent) admit(s *meet.Session, given gate.Pass) error {
 		return gate.ErrReplaced // by a contact on a link, which overtook this one
 	}
 	if s.Keep {
-		if p := a.peers.At(theirs.Slot); p == nil || *p.Credential != *theirs || p.Endpoint != s.Endpoint {
-			return errNotOnCircuit
-		}
-		a.meetings.Use(s)
-		return nil
+		return a.leaveCircuit(s)
 	}
 	peer := &gate.Live{Peer: Peer{Credential: theirs, Endpoint: s.Endpoint}, Pass: given, Contacted: now, RoundTrip: min(s.RoundTrip, longestRecontactRest), InDatagrams: true}
 	if !s.Caller { // the Confirm may have been slow only for a lost datagram
 		peer.RoundTrip = min(peer.RoundTrip, longestRecontactRest/recontactTrips)
 	}
-	if err := a.admitBySession(peer, s); err != nil {
+	peer.Fruitless = a.fruitless(theirs.Slot)
+	if err := a.peers.Add(a.gateView(), peer, func() error { a.useSession(s); return nil }); err != nil {
 		return err
 	}
 	if s.Caller {
@@ -193,6 +185,11 @@ func (a *Agent) admit(s *meet.Session, given gate.Pass) error {
 		a.met(s)
 	}
 	return nil
+}
+
+func (a *Agent) useSession(s *meet.Session) {
+	a.circuits.Release(s.Theirs.Credential.Slot)
+	a.meetings.Use(s)
 }
 
 func (g meetingGate) LinkWanted(s *meet.Session) { g.agent.linkToCompare(s) }

@@ -222,16 +222,6 @@ func TestADirectPathThatPassesOnlyProbesIsTriedLessAndLess(t *testing.T) {
 	}
 }
 
-func TestAPairThatMetOnACircuitGoesDirectWithoutANewSession(t *testing.T) {
-	w := newWAN(t, 8, 1)
-	a, b := w.hidden("leeds", wire.MaxDoors+1)[wire.MaxDoors], w.hidden("york", wire.MaxDoors+1)[wire.MaxDoors]
-	w.spoilCallsUntilALink()
-	w.flows(a, b, 1500*time.Millisecond, "direct")
-	if w.hellos != 2 || a.resets+b.resets != 2 || a.m.node.LinkedTo(w.relays[0].m.node) || b.m.node.LinkedTo(w.relays[0].m.node) {
-		t.Errorf("after %d greetings and %d sessions, or a link to the relay remains", w.hellos, a.resets+b.resets)
-	}
-}
-
 func TestARotationKeepsAHiddenPairDirect(t *testing.T) {
 	w := newWAN(t, 9, 1)
 	a, b := w.leaf("leeds", "easy"), w.leaf("york", "easy")

@@ -11,41 +11,6 @@ import (
 	"meshlock/internal/sim"
 )
 
-// spoilCallsUntilALink has callees decline what relays bring them, so that the next contact is made on a circuit.
-func (w *wan) spoilCallsUntilALink() {
-	count := w.world.Intercept
-	w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
-		if ring, is := m.(*wire.DatagramRing); is && w.hellos == 0 {
-			ring.Call[4]++ // the ID, so the caller cannot read the Decline either
-		}
-		return count(from, to, m)
-	}
-}
-
-func TestNoPacketIsLostWhileAPairLeavesItsCircuit(t *testing.T) {
-	t.Parallel()
-	for kind, path := range map[string]string{"easy": "direct", "random": "relayed"} {
-		t.Run(kind, func(t *testing.T) {
-			w := newWAN(t, 20, 1)
-			a, b := w.leaf("leeds", kind), w.leaf("york", kind)
-			w.spoilCallsUntilALink()
-			a.sendPacket(b)
-			w.await(5*time.Second, "a contact", func() bool { return len(a.peers) > 0 })
-			const packets = 1000
-			for range packets {
-				a.sendPacket(b)
-				b.sendPacket(a)
-				w.world.Run(5 * time.Millisecond)
-			}
-			w.world.Run(time.Second)
-			if a.got != packets || b.got != packets || w.hellos == 0 {
-				t.Errorf("%d and %d of %d packets arrived, after %d greetings on links", b.got, a.got, packets, w.hellos)
-			}
-			w.flows(a, b, 3*roundTrip, path)
-		})
-	}
-}
-
 func TestAPairLeavesItsCircuitWhenUDPReturns(t *testing.T) {
 	t.Parallel()
 	for _, outage := range []time.Duration{6 * time.Second, 3 * time.Minute} {

@@ -40,8 +40,8 @@ var (
 	ErrOwnAddress = errors.New("that is this machine's own address")
 )
 
-// A want is the attempt to make the machine in one slot a peer. It dials every address that the machine may
-// be at, less and less often, and ends with the first contact that works, or when no traffic waits any more.
+// A want is the attempt to make the machine in one slot a peer. Its call does the work, and
+// links only remove that call's obstacles. It ends when the two are peers, or when no traffic waits any more.
 type want struct {
 	agent *Agent
 	// slot may be roster.Unlocated. host is the mesh address by which the machine was asked for, or zero.
@@ -317,6 +317,15 @@ func (w *want) consult(route string) time.Duration {
 		w.dialAt, w.pause = now+node.Jitter(a.env, w.pause/2, w.pause), min(2*w.pause, lastRedialDelay)
 	}
 	return searchAfter / 3
+}
+
+// goOn follows a link on which both gates have passed.
+func (w *want) goOn() {
+	if !w.over {
+		w.problem, w.until = nil, max(w.until, w.agent.env.Uptime()+needFor)
+		w.call.Again()
+		w.plan()
+	}
 }
 
 // dialOnce reports false if there is no room for a dial that is not yet under way.

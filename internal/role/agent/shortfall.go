@@ -49,7 +49,12 @@ func (a *Agent) stranded(slot uint32) bool {
 	case now >= all.nextPermitAt:
 		all.nextPermitAt = now + permitEvery
 		// The allowance for dials is too small for a whole depot whose traffic waits.
-		a.feed.AskPermit(wire.ToPing, func(granted bool) { s.permitted = s.permitted || granted })
+		a.feed.AskPermit(wire.ToPing, func(granted bool) {
+			if granted {
+				s.permitted = true
+				a.meetings.Review()
+			}
+		})
 	}
 	return s.permitted
 }
