@@ -20,6 +20,8 @@ const (
 	shortestLead, longestLead = 1500 * time.Millisecond, 2 * time.Second
 	// wordLife is how long the callee's last word holds, and an Answer that cannot be judged is kept. It outlasts the pause between two copies.
 	wordLife = 2 * longestLead
+	// The Calls that are older than hopefulFor share hopelessCopies a second, so thousands of peers that are off leave time for one that is there.
+	hopefulFor, hopelessCopies = 5 * time.Second, 200
 )
 
 var errRefused = errors.New("the peer did not let this machine in")
@@ -31,6 +33,8 @@ type Callee struct {
 	Addresses func() []netip.AddrPort
 	// LinksOnly has both ends reach the relay on links, because something between them drops WireGuard's datagrams.
 	LinksOnly bool
+	// Filtered says that the last contact was quick, and yet no packet followed it. Its direct path is not tried again at once.
+	Filtered bool
 	// Sought says that the machine has already asked its depot for the callee's entry.
 	Sought bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
@@ -130,6 +134,9 @@ func (c *Call) begin() {
 			m.cfg.Shun(old.relay.Relay.Slot)
 		} else if old == c.session { // the callee takes Calls at its address, and no Confirm
 			c.record.heldUntil = now + circuit.KeepAlive
+		}
+		if _, relayed := old.via(); !relayed && c.callee.Filtered {
+			c.record.heldUntil = max(c.record.heldUntil, now+circuit.KeepAlive)
 		}
 	}
 	c.state, c.route, c.called = calling, route{}, m.cfg.Head().Entry(slot).Fingerprint
@@ -284,6 +291,8 @@ func (c *Call) resend() {
 	}
 	if c.state == confirming {
 		c.wait = min(c.wait, c.deadline-now)
+	} else if now-c.began >= hopefulFor {
+		c.wait = max(c.wait, time.Duration(len(m.calling))*time.Second/hopelessCopies)
 	}
 	c.timer = m.After(c.wait, c.resend)
 	c.seekEntry()
@@ -368,6 +377,7 @@ func (c *Call) answered(answer []byte, route func(*Session)) {
 	s := m.newSession(theirs, channel, took)
 	s.Caller, s.record = true, c.record
 	route(s)
+	m.routed[m.cfg.Head().Entry(s.slot()).Depot] = !s.relayed()
 	c.state, c.session = judging, s
 	c.judge()
 }

@@ -25,6 +25,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/roster"
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
@@ -100,6 +101,8 @@ type Meetings struct {
 	calling map[uint32]*Call      // the same, by the callee's slot
 	// roundTrip is how long recent answers took. The copies of the machine's Calls count against it until resentUntil.
 	roundTrip, resentUntil time.Duration
+	// routed says of each depot whether its last Answer came from the callee's own address, as one with private addresses may.
+	routed map[roster.Depot]bool
 	// reviewing says that a review of the waiting contacts is posted.
 	reviewing bool
 
@@ -122,7 +125,7 @@ type Meetings struct {
 func New(env node.Env, cfg Config) *Meetings {
 	return &Meetings{
 		Env: env, cfg: cfg, party: greeting.Party{Identity: cfg.Identity, Verifier: cfg.Verifier, Entropy: env.Entropy()},
-		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{},
+		calls: map[greeting.ID]*Call{}, calling: map[uint32]*Call{}, routed: map[roster.Depot]bool{},
 		sessions: map[greeting.ID]*Session{}, bySlot: map[uint32]*Session{}, links: map[uint32]*relayLink{},
 	}
 }

@@ -8,6 +8,7 @@ import (
 // Moved forgets what the machine knew of its way out, and begins its Calls again without waiting for their timers.
 func (m *Meetings) Moved() {
 	m.udp, m.resentUntil = udpRecord{}, 0
+	clear(m.routed)
 	for _, slot := range slices.Sorted(maps.Keys(m.links)) {
 		m.links[slot].close()
 	}

@@ -16,6 +16,9 @@ import (
 // Datagrams have no congestion control, and on a full line the copies would only queue behind their originals.
 const maxResent, resentLife = 2 * circuit.PerDepot, time.Second
 
+// fullRelaysTurn is how long a relay that has a queue of requests is the only one to be asked.
+const fullRelaysTurn = time.Second
+
 // maxAsked is how many of its latest requests a Call takes replies to.
 const maxAsked = 16
 
@@ -28,7 +31,9 @@ type route struct {
 	asked                  []*asked
 	// hasUDP says that a datagram has come back.
 	hasUDP bool
-	// crowded says that a relay has had no time to open a request.
+	// turnUntil is how long the last relay that was asked has the call to itself, if it has said that it is working on that.
+	turnUntil time.Duration
+	// crowded says that a relay has had no time to open a request. The others probably have queues too.
 	crowded bool
 	// link leads to the last relay that was asked on one, and has had its time at nextDialAt.
 	link       *relayLink
@@ -72,10 +77,12 @@ func (c *Call) sendCall() {
 		r.untried = m.cfg.Toward(c.callee.Slot)
 	}
 	onlyRelays := len(r.untried) > 0 && (c.callee.LinksOnly || c.record.holds(m.Uptime()))
-	switch {
-	case c.callee.LinksOnly, !onlyRelays && (c.present() || r.copies == 1 && c.looksDirect()):
+	switch now := m.Uptime(); {
+	case r.crowded && now-r.asked[len(r.asked)-1].at < fullRelaysTurn: // even to drop a request takes a relay some time
 		relays = 0
-	case r.copies >= circuit.PerDepot && c.Lead() > 0:
+	case c.callee.LinksOnly, !onlyRelays && (c.present() || r.copies == 1 && c.looksDirect()), now < r.turnUntil:
+		relays = 0
+	case r.copies >= circuit.PerDepot && c.Lead() > 0 && r.turnUntil == 0:
 		relays = 2
 	}
 	for range min(relays, len(r.untried)) {
@@ -96,13 +103,13 @@ func (c *Call) sendCall() {
 	}
 }
 
-// looksDirect reports whether the callee is in this depot or has a public address, so that a relay would probably work for nothing.
+// looksDirect reports whether the callee is in this depot, or in one that has answered directly, or has a public address, so that a relay would probably work for nothing.
 func (c *Call) looksDirect() bool {
 	head := c.m.cfg.Head()
 	entry := head.Entry(c.callee.Slot)
 	ip := entry.Address.Addr()
 	public := ip.Is4() && ip.IsGlobalUnicast() && !ip.IsPrivate() && !trust.MeshPrefix.Contains(ip)
-	return entry.Depot == head.Entry(c.m.own.Slot).Depot || public && !c.m.LacksUDP()
+	return entry.Depot == head.Entry(c.m.own.Slot).Depot || (public || c.m.routed[entry.Depot]) && !c.m.LacksUDP()
 }
 
 // needsLink reports whether datagrams seem to reach no relay. A relay whose callee is silent says that it is ringing.
@@ -143,15 +150,13 @@ func (c *Call) linkFailed(l *relayLink) {
 	}
 }
 
-// ask sends a request to a relay. However late the answer is, no more than the depot's first few relays get a new one in each longestLead.
+// ask sends a request to a relay.
+// However late the answer is, no more than the depot's first few relays get a new request in each longestLead.
 func (c *Call) ask(relay trust.Relay, link *relayLink) {
-	if r := &c.route; r.crowded && len(r.asked) > 1 && c.m.Uptime()-r.asked[len(r.asked)-1].at < shortestLead {
-		return // even to drop a request takes a relay some time
-	}
 	working := 0
 	for _, a := range c.route.asked {
-		switch {
-		case c.m.Uptime()-a.at >= longestLead:
+		switch age := c.m.Uptime() - a.at; {
+		case age >= longestLead:
 		case a.relay.Machine == relay.Machine && a.link == link:
 			c.sendRequest(a)
 			return
@@ -196,9 +201,10 @@ func (c *Call) askAnew(relay trust.Relay, link *relayLink) {
 // takeReceipt notes that a busy relay has got a request.
 func (c *Call) takeReceipt(from way, id greeting.ID) {
 	for _, a := range c.route.asked {
-		a.arrived = a.arrived || a.id == id
+		if a.id == id {
+			a.arrived, c.route.crowded = true, true
+		}
 	}
-	c.route.crowded = true
 	if from.link == nil {
 		c.route.hasUDP = true
 		c.m.noteUDP()
@@ -233,6 +239,8 @@ func (c *Call) replied(a *asked, path relayPath, reply *greeting.Reply) {
 				s.sendByRelay(c.confirm)
 			}
 		}
+	case reply.IsExpecting(): // but only another relay makes up for a lost Answer
+		c.route.turnUntil = max(c.route.turnUntil, a.at+c.pause()*3/2)
 	case reply.IsRinging():
 	case len(reply.Datagram) == 0, reply.Refused() != nil:
 		a.refused = true

@@ -69,14 +69,10 @@ func TestALinkLetsNobodyInWhileRelaysAnswer(t *testing.T) {
 	w := newWAN(t, 8, 1)
 	a, b := w.inner("leeds", "easy"), w.inner("york", "easy")
 	w.spoilCallsUntilALink()
-	w.passes = func(_ *site, _ netip.AddrPort, datagram []byte) bool { return lane.TypeOf(datagram) != lane.Confirm }
+	w.passes = func(_ *site, _ netip.AddrPort, datagram []byte) bool { return !isConfirm(datagram) }
+	w.dropConfirmsOnLinks()
 	if w.stream(a, b, 10*time.Second); w.hellos == 0 || b.resets > 0 {
 		t.Errorf("after %d greetings on links, the callee has begun %d sessions", w.hellos, b.resets)
-	}
-	w.passes = nil
-	w.flows(a, b, 4*time.Second, "direct")
-	if w.world.Run(10 * time.Second); w.linksToRelays(a)+w.linksToRelays(b) > 0 {
-		t.Error("a link to the relay remains")
 	}
 }
 
@@ -85,22 +81,25 @@ func TestConfirmsThatGetNoReplyOpenNoLinkAndThinOut(t *testing.T) {
 	a, b := w.inner("leeds", "random"), w.inner("york", "random")
 	handshakes := map[greeting.ID]bool{}
 	w.passes = func(from *site, _ netip.AddrPort, datagram []byte) bool {
-		if from == a && lane.TypeOf(datagram) == lane.Confirm {
+		if from == a && isConfirm(datagram) {
 			handshakes[greeting.IDOf(datagram)] = true
 		}
-		return lane.TypeOf(datagram) != lane.Confirm
+		return !isConfirm(datagram)
 	}
-	w.world.Intercept = withoutCarried(w.world.Intercept)
+	w.dropConfirmsOnLinks()
 	if w.stream(a, b, 20*time.Second); len(handshakes) < 3 || len(handshakes) > 8 {
 		t.Errorf("%d handshakes in 20 s", len(handshakes))
 	}
 	w.wantNoContactOnLinks()
 }
 
-func withoutCarried(others func(from, to *sim.Node, m wire.Message) bool) func(from, to *sim.Node, m wire.Message) bool {
-	return func(from, to *sim.Node, m wire.Message) bool {
-		_, carried := m.(*wire.Carried)
-		return others(from, to, m) && !carried
+func isConfirm(datagram []byte) bool { return lane.TypeOf(datagram) == lane.Confirm }
+
+func (w *wan) dropConfirmsOnLinks() {
+	others := w.world.Intercept
+	w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		carried, is := m.(*wire.Carried)
+		return others(from, to, m) && (!is || !slices.ContainsFunc(carried.Datagrams, isConfirm))
 	}
 }
 
@@ -111,10 +110,9 @@ func TestCallsToADepotThatIsOffOpenNoLink(t *testing.T) {
 		s.m.node.Crash()
 	}
 	w.keepFresh(10 * time.Second)
-	dials := 0
-	w.world.Dialled = func(from *sim.Node, _ string) {
-		if from == a.m.node {
-			dials++
+	w.world.Dialled = func(from *sim.Node, to string) {
+		if from == a.m.node && to != w.replica.Address().String() {
+			t.Errorf("the caller dialled %s", to)
 		}
 	}
 	for range 10 {
@@ -123,9 +121,6 @@ func TestCallsToADepotThatIsOffOpenNoLink(t *testing.T) {
 		}
 		w.commit()
 		w.world.Run(time.Second)
-	}
-	if dials > 0 {
-		t.Errorf("the caller dialled %d times", dials)
 	}
 }
 

@@ -40,17 +40,18 @@ func (a *Agent) askKeepers(slot uint32, answer func(wire.Message)) {
 // keepers returns the slots of the next few machines after a slot in its depot, and of the
 // next few outside it. Heads that differ a little name nearly the same.
 func keepers(table roster.Roster, slot uint32) (slots []uint32) {
-	depot, near, anywhere := table.Entry(slot).Depot, 0, 0
-	for step := uint32(1); step < table.Slots() && len(slots) < 2*keepersEach; step++ {
-		other := (slot + step) % table.Slots()
-		switch entry := table.Entry(other); {
-		case !entry.Occupied():
-		case entry.Depot == depot && near < keepersEach:
-			near, slots = near+1, append(slots, other)
-		case entry.Depot != depot && anywhere < keepersEach:
-			anywhere, slots = anywhere+1, append(slots, other)
+	depot, count := table.Location(slot).Depot, table.Slots()
+	members := slices.DeleteFunc(slices.Collect(table.Members(depot)), func(other uint32) bool { return other == slot })
+	next, _ := slices.BinarySearch(members, slot)
+	for i := range min(keepersEach, len(members)) {
+		slots = append(slots, members[(next+i)%len(members)])
+	}
+	for step, all := uint32(1), len(slots)+keepersEach; step < count && len(slots) < all; step++ {
+		if other := (slot + step) % count; table.Location(other).Depot != depot && table.Entry(other).Occupied() {
+			slots = append(slots, other)
 		}
 	}
+	slices.SortFunc(slots, func(a, b uint32) int { return cmp.Compare(a-slot, b-slot) })
 	return slots
 }
 
@@ -91,7 +92,7 @@ func (w *want) askKeepers() {
 		w.visitHolder()
 	case now >= s.again:
 		*s = search{asked: keepers(a.older, w.slot), askedAt: now, again: now + max(wantLimit, now-w.began)}
-		for _, keeper := range secondKeepers(a.State().Roster, w.slot) {
+		for _, keeper := range secondKeepers(a.State(), w.slot) {
 			if !slices.Contains(s.asked, keeper) {
 				s.asked = append(s.asked, keeper)
 			}

@@ -52,7 +52,7 @@ func (w *want) callFirst() {
 		a.catchesUp(w.slot, 0)
 	}
 	a.circuits.Shun(w.slot)
-	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.undialled, LinksOnly: a.needsTLS(w.slot), Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: a.met})
+	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.undialled, LinksOnly: a.needsTLS(w.slot), Filtered: a.filtered(w.slot), Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: a.met})
 }
 
 // lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"meshlock/internal/protocol/circuit/lane"
-	"meshlock/internal/protocol/wire"
 	"meshlock/internal/sim"
 )
 

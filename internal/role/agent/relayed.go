@@ -158,6 +158,11 @@ func (a *Agent) needsTLS(slot uint32) bool {
 	return relayed
 }
 
+// filtered reports whether the last contact with a peer has brought no packet, although neither end was slow then.
+func (a *Agent) filtered(slot uint32) bool {
+	return a.fruitless(slot) > 0 && a.peers.At(slot).RoundTrip < recontactRest/recontactTrips && !a.meetings.Overloaded()
+}
+
 func (a *Agent) releasePaths(slot uint32) {
 	a.circuits.Release(slot)
 	a.meetings.Release(slot)

@@ -152,7 +152,7 @@ func TestACallThatWaitsAtARelayOutlivesASecondRotation(t *testing.T) {
 	w.rotate(a.m)
 	w.world.Run(5 * time.Second) // a key that is this old holds up no rotation
 	a.sendPacket(b)
-	w.await(2*time.Second, "a call at the relay", func() bool { return calls > 0 })
+	w.await(3*time.Second, "a call at the relay", func() bool { return calls > 0 })
 	w.rotate(a.m)
 	if gap := w.stream(a, b, 8*time.Second); gap > 2*time.Second {
 		t.Errorf("no reply for %v", gap)

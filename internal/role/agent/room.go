@@ -17,8 +17,8 @@ const (
 	maxVacant = 256
 	// At maxDials, a dial that has had no answer for dialGrace makes room for another.
 	maxDials, dialGrace = 2048, 1500 * time.Millisecond
-	// From crowdedDials on, the machines that have failed share failedDialRate dials a second.
-	crowdedDials, failedDialRate = 512, 200
+	// From crowdedWants on, the machines that have failed share failedDialRate calls or dials a second.
+	failedDialRate = 200
 	// A failure counts for failureLife, and for up to twice that.
 	failureLife = 5 * time.Minute
 	// An overloaded machine calls one that may have gone once in longShotEvery.
@@ -87,7 +87,7 @@ func (a *Agent) giveUpOn(slot uint32) {
 func (a *Agent) hasTurn(slot uint32) bool {
 	r := &a.room
 	at, failed := r.failed[slot]
-	return !failed || a.contacts.dialled < crowdedDials || a.env.Uptime()-at >= time.Duration(len(r.failed))*time.Second/failedDialRate
+	return !failed || len(a.wants) < crowdedWants || a.env.Uptime()-at >= time.Duration(len(r.failed))*time.Second/failedDialRate
 }
 
 // addWant fails only if callers wait for all the others.

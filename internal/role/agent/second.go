@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"meshlock/internal/core/roster"
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -19,7 +19,11 @@ import (
 const secondKeepersSpan = maxPlaces / 2
 
 // secondKeepers returns the next few machines after a slot whose addresses are of the other IP version.
-func secondKeepers(table roster.Roster, slot uint32) (slots []uint32) {
+func secondKeepers(head *trust.State, slot uint32) (slots []uint32) {
+	if len(head.Settings().Relays) > 0 {
+		return nil
+	}
+	table := head.Roster
 	four := table.Entry(slot).Address.Addr().Is4()
 	for step := uint32(1); step < min(table.Slots(), secondKeepersSpan) && len(slots) < keepersEach; step++ {
 		other := (slot + step) % table.Slots()
@@ -63,7 +67,7 @@ func (m *moving) leaveSecondAddress() {
 
 func (m *moving) secondDeliveries() (wanted []delivery) {
 	a, own := m.agent, m.agent.self.credential
-	if m.isNamed() || len(a.head.Settings().Relays) > 0 {
+	if m.isNamed() {
 		return nil
 	}
 	version := netip.IPv4Unspecified()
@@ -71,7 +75,7 @@ func (m *moving) secondDeliveries() (wanted []delivery) {
 		version = netip.IPv6Unspecified()
 	}
 	table := a.State().Roster
-	for _, keeper := range secondKeepers(table, own.Slot) {
+	for _, keeper := range secondKeepers(a.State(), own.Slot) {
 		if ip := m.usable(version); ip.IsValid() {
 			address := netip.AddrPortFrom(ip, own.Address.Port())
 			wanted = append(wanted, delivery{keeper, table.Entry(own.Slot).Fingerprint, table.Entry(keeper).Fingerprint, address})

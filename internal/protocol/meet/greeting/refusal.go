@@ -19,3 +19,9 @@ func (r *Reply) Refused() *trust.Credential {
 	}
 	return k
 }
+
+// Expecting is Ringing from a relay that has lately had datagrams from the callee's depot, and so takes the callee to be only late.
+func Expecting() *Reply { return &Reply{Datagram: []byte{1}} }
+
+// IsExpecting reports whether r is such a Reply.
+func (r *Reply) IsExpecting() bool { return r.IsRinging() && r.Datagram[0] == 1 }
