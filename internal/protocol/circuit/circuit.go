@@ -1,12 +1,11 @@
 // Package circuit is a machine's side of calls through relays.
 //
-// A circuit is two links to one relay, the caller's and the callee's. It carries a nested link from
-// end to end, for a contact that datagrams do not settle, and then their WireGuard datagrams until
-// package meet has found a better path. So a relay proves nothing to either end, and the gate is the same as on a direct path.
+// A circuit is two links to one relay, the caller's and the callee's. It carries a nested link from end to end,
+// on which two machines even out their heads, or say why one refuses the other.
+// So a relay proves nothing to either end, and the gate is the same as on a direct path.
 //
 //	agent --Dial(Address(relay, slot))--> Ends --Call--> relay (package exchange)
 //	agent <--------Accept---------------- Ends <--Ring-- the depot's tree
-//	agent --Use(slot, link)-------------> Ends --paths--> tunnel
 //
 // A circuit lasts while its nested link is open, or while it is one of a peer's paths.
 //
@@ -15,6 +14,7 @@
 //	rank.go      which relays a depot uses
 //	batch.go     how much arithmetic to do at once
 //	handover.go  datagrams on links
+//	oldpaths.go  a circuit as the path to an older agent
 package circuit
 
 import (
@@ -42,8 +42,6 @@ const UDPProofLife = 5 * time.Minute
 const (
 	// maxAnswering bounds the rings of one relay that are being answered at once.
 	maxAnswering = 512
-	// maxPaths is how many circuits a peer keeps. When calls cross, each end may send on another one.
-	maxPaths = 2
 	// shunFor is how long a relay that has failed is tried last.
 	shunFor = 30 * time.Second
 
@@ -71,8 +69,6 @@ type Config struct {
 	Tunnel Tunnel
 	// Lost says that the peer in a slot has no path left.
 	Lost func(slot uint32, cause error)
-	// Refused gets a credential that a relay says it has refused a callee for. Nothing has checked it.
-	Refused func(*trust.Credential)
 	// Local, if set, is an IP address at which the host reaches its own ports.
 	Local netip.Addr
 	// Recall, if set, returns at once what a DNS name was last found to mean, and has it looked up again if that is old.
@@ -195,22 +191,8 @@ func (s *Ends) Toward(callee uint32) []trust.Relay {
 	return relays
 }
 
-// Shun puts last the relay through which a peer has gone silent.
-func (s *Ends) Shun(slot uint32) {
-	if e := s.current(slot); e != nil {
-		s.ShunRelay(e.relay.Machine.Slot)
-	}
-}
-
 // ShunRelay puts last the relay in a slot.
 func (s *Ends) ShunRelay(relay uint32) { s.recordOf(relay).shunnedUntil = s.Uptime() + shunFor }
-
-func (s *Ends) current(slot uint32) *end {
-	if ends := s.paths[slot]; len(ends) > 0 {
-		return ends[len(ends)-1]
-	}
-	return nil
-}
 
 // A Via describes the path to a relayed peer.
 type Via struct {
@@ -222,58 +204,7 @@ type Via struct {
 	UDP bool
 }
 
-// Via returns the path to the peer in a slot, if it is relayed.
-func (s *Ends) Via(slot uint32) (via Via, relayed bool) {
-	e := s.current(slot)
-	if e == nil {
-		return Via{}, false
-	}
-	return Via{Relay: e.relay.Machine, Name: e.name, Address: e.address}, true
-}
-
 var errEnded = errors.New("the circuit through the relay has ended")
-
-// Use makes a circuit the path to a peer that has passed the gate on it. Local is that of the nested link.
-func (s *Ends) Use(slot uint32, local netip.AddrPort) error {
-	e := s.byLocal[local]
-	if e == nil || e.state != joined || e.used && e.peer != slot {
-		return errEnded
-	}
-	if e.used {
-		return nil
-	}
-	e.used, e.peer = true, slot
-	s.setPaths(slot, append(s.paths[slot], e))
-	return nil
-}
-
-// Release gives up a peer's circuits.
-func (s *Ends) Release(slot uint32) {
-	if len(s.paths[slot]) > 0 {
-		s.setPaths(slot, nil)
-	}
-}
-
-// setPaths keeps the newest of a peer's ends, lets its others go, and tells the tunnel.
-func (s *Ends) setPaths(slot uint32, ends []*end) {
-	old := s.paths[slot]
-	ends = ends[max(0, len(ends)-maxPaths):]
-	s.paths[slot] = ends
-	if len(ends) == 0 {
-		delete(s.paths, slot)
-	}
-	paths := make([]lane.Path, len(ends))
-	for i, e := range ends {
-		paths[i] = e.path()
-	}
-	s.cfg.Tunnel.SetPaths(lane.StandIn(uint64(slot)), paths)
-	for _, e := range old {
-		if !slices.Contains(ends, e) {
-			e.used = false
-			e.closeIfUnneeded()
-		}
-	}
-}
 
 // Review follows a new head. It ends the circuits through relays that are no longer named.
 // If the machine has a new credential, each relay that has yet to join an end is sent that.

@@ -125,10 +125,6 @@ func (e *end) Received(link node.Link, message wire.Message) {
 		}
 	case *wire.Declined:
 		e.close(m)
-	case *wire.Found:
-		if e.state == waiting && m.Credential != nil && m.Credential.Slot == e.call.Callee {
-			e.ends.cfg.Refused(m.Credential)
-		}
 	case *wire.Spliced:
 		if e.state == joined && e.inlet != nil {
 			e.inlet.Take(m)
@@ -205,15 +201,4 @@ func (e *end) close(cause error) {
 			s.cfg.Lost(e.peer, cause)
 		}
 	}
-}
-
-func (e *end) path() lane.Path {
-	s := e.ends
-	return lane.Path{Carry: func(datagrams [][]byte) {
-		s.queue.Post(s.Env, datagrams, func(copies [][]byte) {
-			if e.used {
-				Carry(e.link, Carriable(copies))
-			}
-		})
-	}}
 }

@@ -67,9 +67,6 @@ func (x *Exchange) Take(link node.Link, call *wire.Call) {
 	default:
 		l.judge()
 	}
-	if caller := l.awaitedBy(); caller != nil && l.state == unjudged {
-		node.Send(caller.link, &wire.Found{Credential: &call.Credential}) // by which the caller can tell a refusal from an outage
-	}
 	if l.state == unjudged && x.unjudged[l.source()] > maxUnjudged {
 		l.decline(wire.TooManyCalls)
 	}

@@ -59,9 +59,9 @@ type contact struct {
 	// consults says that the dialler has sent Consult. Otherwise the link itself makes peers: see oldcontact.go.
 	consults bool
 
-	open, closed, greeted, passed bool
-	theirs                        *wire.Hello
-	hellos                        int
+	open, closed, greeted, admitted bool
+	theirs                          *wire.Hello
+	hellos                          int
 	// brief says that the dialler needs the link no longer than it takes to compare denials.
 	brief bool
 	// swapped says that the two have compared proofs since the last tick.
@@ -99,7 +99,7 @@ func (c *contact) startOver() {
 	if c.want != nil {
 		c.theirs, c.turnedAway = nil, nil
 	}
-	c.greeted, c.passed, c.told, c.switchedAt = false, false, false, c.agent.self.since
+	c.greeted, c.admitted, c.told, c.switchedAt = false, false, false, c.agent.self.since
 	c.keepForExchange()
 	c.agent.env.Post(func() { c.agent.feed.Bring(c.link) }) // once the head is enforced
 }
@@ -155,7 +155,7 @@ func (c *contact) Received(link node.Link, message wire.Message) {
 		}
 		// The dialler answers only a changed credential, which shows that the link is still up.
 		c.greeted = c.greeted && c.want != nil && (c.theirs == nil || c.theirs.Credential == m.Credential)
-		c.theirs, c.passed, c.told, c.turnedAway = m, false, false, nil
+		c.theirs, c.admitted, c.told, c.turnedAway = m, false, false, nil
 		c.advance()
 	case *wire.Consult:
 		c.consults = c.consults || c.want == nil
@@ -199,13 +199,13 @@ func (c *contact) close(cause error) {
 
 // tick ends a contact that has nothing left to wait for.
 func (c *contact) tick() {
-	if c.swapped = false; c.open && c.theirs != nil && !c.passed {
+	if c.swapped = false; c.open && c.theirs != nil && !c.admitted {
 		if c.advance(); c.closed {
 			return
 		}
 	}
 	now := c.agent.env.Uptime()
-	decided := c.passed || c.want != nil && (c.want.over || c.told || c.heeded)
+	decided := c.admitted || c.want != nil && (c.want.over || c.told || c.heeded)
 	// A slow line is no reason to start again: that would only be slower.
 	slow := c.theirs == nil && c.turnedAway == nil && (!c.open || c.greeted && c.link.Silence() < contactPatience+c.dialTime)
 	if !decided && !slow && now-c.heardAt >= contactPatience && !c.agent.feed.Jumping() {
@@ -219,7 +219,7 @@ func (c *contact) tick() {
 		c.agent.relay.AskLinks()
 	}
 	_, _, busy := c.agent.feed.Activity(c.link)
-	if busy = busy || c.awaitsProof() || c.passed && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
+	if busy = busy || c.awaitsProof() || c.admitted && !c.agent.feed.Even(c.link); decided && !busy && now >= c.keepUntil || now-c.began >= contactLimit && !c.agent.feed.Flowing(c.link) {
 		c.close(errors.New("no answer"))
 		return
 	}
@@ -238,10 +238,10 @@ func (c *contact) advance() {
 	if c.want != nil && !c.greeted && c.ready() == nil {
 		c.greet()
 	}
-	if c.theirs != nil && !c.passed {
+	if c.theirs != nil && !c.admitted {
 		c.judge()
 	}
-	if c.theirs != nil && !c.passed || c.turnedAway != nil || a.ready() != nil {
+	if c.theirs != nil && !c.admitted || c.turnedAway != nil || a.ready() != nil {
 		if a.noteWaiting(); c.needsHeads() {
 			a.feed.Hurry(c.link)
 		}
@@ -348,7 +348,7 @@ func (c *contact) judge() {
 		}
 		return
 	}
-	c.passed = true
+	c.admitted = true
 	a.feed.Admitted(c.link)
 	if c.want == nil {
 		c.keepUntil = a.env.Uptime() + contactPatience + contactLinger // the dialler hangs up when it is done, or says why not
@@ -375,7 +375,7 @@ func (c *contact) judge() {
 
 // hangUpIfDone spares a quick contact between equals its tick.
 func (c *contact) hangUpIfDone() {
-	if c.brief && c.passed && c.open && c.agent.feed.Even(c.link) {
+	if c.brief && c.admitted && c.open && c.agent.feed.Even(c.link) {
 		c.close(nil)
 	}
 }

@@ -53,7 +53,7 @@ func (a *Agent) advanceContacts() {
 	s := &a.contacts
 	for judged := 0; len(s.due) > 0 && judged < judgedAtOnce; {
 		c := s.due[0]
-		if s.due = s.due[1:]; c.theirs != nil && !c.passed {
+		if s.due = s.due[1:]; c.theirs != nil && !c.admitted {
 			judged++
 		}
 		c.advance()

@@ -32,7 +32,7 @@ func (a evidenceKeeper) undecided() (slots []uint32) {
 		slots = append(slots, w.slot)
 	}
 	for _, c := range a.contacts.list() {
-		if c.theirs != nil && !c.passed {
+		if c.theirs != nil && !c.admitted {
 			slots = append(slots, c.theirs.Credential.Slot)
 		}
 	}

@@ -158,8 +158,7 @@ func (a *Agent) needed(host roster.Host) {
 	}
 	if a.meetings.Overloaded() && a.mayHaveGone(slot) {
 		now := a.env.Uptime()
-		if now < a.room.nextLongShot {
-			a.giveUpOn(slot)
+		if a.giveUpOn(slot); now < a.room.nextLongShot {
 			return
 		}
 		a.room.nextLongShot = now + longShotEvery

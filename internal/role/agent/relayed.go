@@ -30,7 +30,6 @@ func (a *Agent) wrapCircuits() node.Env {
 		Own:     a.credentialIfWhole,
 		Tunnel:  tunnel,
 		Lost:    meetingGate{a}.Lost,
-		Refused: a.shownByRelay,
 		Local:   a.cfg.Local,
 		Recall:  a.cfg.Recall,
 	})

@@ -69,7 +69,7 @@ func (a *Agent) mayHaveGone(slot uint32) bool {
 	return failed || a.peers.At(slot) != nil
 }
 
-// giveUpOn is an overloaded machine's way with one that may have gone. It makes no call, and parts with a peer that
+// giveUpOn is an overloaded machine's way with one that may have gone. It parts with a peer that
 // stays silent, for which the tunnel would go on sending pings and handshakes for minutes. The tunnel asks again while traffic waits.
 func (a *Agent) giveUpOn(slot uint32) {
 	p, now := a.peers.At(slot), a.env.Uptime()
