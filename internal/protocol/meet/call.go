@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
@@ -93,10 +94,10 @@ type Call struct {
 	state  callState
 
 	outgoing *greeting.Outgoing
-	// called is the callee's fingerprint that the Call was made for.
-	called [16]byte
-	route  route
-	record record
+	// called is the roster's fingerprint for the callee when the handshake began. The Call is made for that, unless a link has since shown another.
+	called, shown [16]byte
+	route         route
+	record        record
 
 	// session is the latest Answer's. It outlasts a new handshake's start, since its verdict may only be slow.
 	session *Session
@@ -139,9 +140,12 @@ func (c *Call) begin() {
 			c.record.heldUntil = max(c.record.heldUntil, now+circuit.KeepAlive)
 		}
 	}
-	c.state, c.route, c.called = calling, route{}, m.cfg.Head().Entry(slot).Fingerprint
+	if entry := m.cfg.Head().Entry(slot); entry.Fingerprint != c.called {
+		c.called, c.shown = entry.Fingerprint, entry.Fingerprint
+	}
+	c.state, c.route, c.word.unread = calling, route{}, false
 	m.party.CallsOldAgents = !m.cfg.Head().Settings().OldAgentsEnded
-	c.outgoing = m.party.Call(greeting.Caller{Slot: m.own.Slot, Fingerprint: m.fingerprint, Since: m.since}, c.called)
+	c.outgoing = m.party.Call(greeting.Caller{Slot: m.own.Slot, Fingerprint: m.fingerprint, Since: m.since}, c.shown)
 	c.began, c.sentAt, c.deadline = now, now, now+c.lead()
 	m.calls[greeting.IDOf(c.outgoing.Call)] = c
 	c.send()
@@ -199,12 +203,15 @@ func (c *Call) Alone() bool {
 func (c *Call) Unheard() bool { return c != nil && c.word.until == 0 }
 
 // Again follows a link on which both gates have passed. The obstacle has gone, so the Call need not wait for its next copy.
-func (c *Call) Again() {
-	switch {
-	case c == nil:
+func (c *Call) Again(callee *trust.Credential) {
+	switch fingerprint := callee.Fingerprint(); {
+	case c == nil || c.state == confirming || c.state == over:
+	case fingerprint != c.shown && (c.state == calling || c.session.Theirs.Credential != *callee):
+		c.word.obstacle, c.called, c.shown = Slowness, c.m.cfg.Head().Entry(c.callee.Slot).Fingerprint, fingerprint
+		c.begin()
 	case c.state == judging:
 		c.judge()
-	case c.state == calling:
+	default:
 		c.word.obstacle, c.word.unread = Slowness, false
 		if by := c.word.by; by != nil { // that relay has finished with the old request
 			c.askAnew(by.relay, by.link)
@@ -240,7 +247,6 @@ func (c *Call) review() {
 	case c.state == judging:
 		c.judge()
 	case c.state == calling && entry.Occupied() && entry.Fingerprint != c.called:
-		c.word.unread = false
 		c.begin()
 	default:
 		c.seekEntry()

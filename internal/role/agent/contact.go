@@ -358,9 +358,11 @@ func (c *contact) judge() {
 	a.rotation.rest.used(a.env.Uptime())
 	a.places.note(&a.view, credential.Slot, c.theirs.Address)
 	switch {
-	case peer.Credential == nil && c.want != nil:
-		c.want.goOn()
-	case peer.Credential != nil && (c.want != nil || a.denied() == nil): // a dialler that holds the same denial has not let this machine in
+	case peer.Credential == nil:
+		if a.clear(credential); c.want != nil {
+			c.want.goOn(credential)
+		}
+	case c.want != nil || a.denied() == nil: // a dialler that holds the same denial has not let this machine in
 		a.reached(peer)
 	}
 	if c.want != nil && c.theirs.Height < c.switchedAt {

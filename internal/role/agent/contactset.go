@@ -2,6 +2,8 @@ package agent
 
 import (
 	"slices"
+
+	"meshlock/internal/core/trust"
 )
 
 // A contactSet holds them oldest first. Closed ones are swept out together, so that no caller costs a walk over the others.
@@ -12,6 +14,8 @@ type contactSet struct {
 	// due are yet to be reconsidered, and again says that all are, once more, after those.
 	due   []*contact
 	again bool
+	// cleared has the fingerprints that have passed the gate on links in the last wantLimit.
+	cleared map[[16]byte]int
 }
 
 func isClosed(c *contact) bool { return c.closed }
@@ -32,6 +36,21 @@ func (a *Agent) newContact(w *want) *contact {
 	a.contacts.all, a.contacts.open = append(a.contacts.all, c), a.contacts.open+1
 	c.timer = a.env.After(contactLinger, c.tick)
 	return c
+}
+
+// clear notes that a credential has passed on a link. Its call is then answered, and waits for no page again. The gate still judges that call.
+func (a *Agent) clear(k *trust.Credential) {
+	s, fingerprint := &a.contacts, k.Fingerprint()
+	if s.cleared == nil {
+		s.cleared = map[[16]byte]int{}
+	}
+	s.cleared[fingerprint]++
+	a.env.After(wantLimit, func() {
+		if s.cleared[fingerprint]--; s.cleared[fingerprint] == 0 {
+			delete(s.cleared, fingerprint)
+		}
+	})
+	a.meetings.Review()
 }
 
 // reconsider follows whatever may have changed a gate's answer.

@@ -111,6 +111,9 @@ func (g meetingGate) Greeting() *greeting.Greeting {
 
 func (g meetingGate) Expects(caller greeting.Caller, waited time.Duration) bool {
 	a := g.agent
+	if a.contacts.cleared[caller.Fingerprint] > 0 {
+		return true
+	}
 	if a.head.Entry(caller.Slot).Fingerprint != caller.Fingerprint {
 		a.CatchUp() // even if the caller has to use a link
 	}
@@ -152,7 +155,7 @@ func (a *Agent) catchesUp(slot uint32, height uint64) bool {
 
 func (g meetingGate) Judge(theirs *trust.Credential, waited time.Duration) func(*meet.Session) error {
 	a := g.agent
-	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || !a.mayJudge(theirs.Slot, waited) || theirs.Slot == a.ownSlot() {
+	if a.readyToJudge(theirs.Identity) != nil || a.denied() != nil || theirs.Slot == a.ownSlot() || !a.mayJudge(theirs.Slot, waited) && a.contacts.cleared[theirs.Fingerprint()] == 0 {
 		return nil
 	}
 	given, err := a.gateView().Judge(theirs)

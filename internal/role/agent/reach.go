@@ -319,10 +319,11 @@ func (w *want) consult(route string) time.Duration {
 }
 
 // goOn follows a link on which both gates have passed.
-func (w *want) goOn() {
+func (w *want) goOn(callee *trust.Credential) {
 	if !w.over {
 		w.problem, w.until = nil, max(w.until, w.agent.env.Uptime()+needFor)
-		w.call.Again()
+		w.callFirst()
+		w.call.Again(callee)
 		w.plan()
 	}
 }
