@@ -334,6 +334,8 @@ func (c *contact) judge() {
 	}
 	if c.objection == nil && c.letsIn() {
 		peer, c.objection = c.admit(given)
+	} else if c.objection == nil {
+		c.objection = a.peers.Try(a.gateView(), credential, given)
 	}
 	if c.objection != nil {
 		if c.want != nil {

@@ -162,6 +162,10 @@ func (g meetingGate) Judge(theirs *trust.Credential, waited time.Duration) func(
 	if err != nil {
 		return nil
 	}
+	if a.peers.Try(a.gateView(), theirs, given) != nil {
+		a.feed.Seek()
+		return nil
+	}
 	return func(s *meet.Session) error { return a.admit(s, given) }
 }
 
