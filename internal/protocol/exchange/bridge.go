@@ -132,7 +132,11 @@ func (b *bridge) unlessAnswered(wait time.Duration, step func()) {
 // overdue follows a ring that has had no answer. The caller learns that its datagrams get through, and so waits.
 func (b *bridge) overdue() {
 	x, callee := b.exchange, b.request.Callee
-	b.reply(greeting.Ringing())
+	if x.hasUDP(callee) {
+		b.reply(greeting.Expecting())
+	} else {
+		b.reply(greeting.Ringing())
+	}
 	wait := x.allowance(callee)
 	if x.onLinks(callee) {
 		wait += x.answerTime(callee, dialTrips-1)
