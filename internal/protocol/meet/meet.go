@@ -9,6 +9,7 @@
 // its owner a reason to dial the callee, and even then it goes on. Package greeting has the formats, and package exchange the relay's side.
 //
 //	call.go         the caller's states, until it knows that it has been let in
+//	obstacle.go     what stands in a Call's way
 //	route.go        where the copies of a Call go
 //	answer.go       the callee, until the Confirm
 //	confirm.go      the callee's verdict

@@ -125,7 +125,7 @@ func (c *contact) Opened(link node.Link) {
 		c.close(err)
 		return
 	}
-	if c.consults = !c.want.makesPeers(); c.consults {
+	if c.consults = !c.makesPeers(); c.consults {
 		node.Send(link, new(wire.Consult))
 	}
 	if c.ready() == nil {

@@ -2,8 +2,9 @@ package agent
 
 import (
 	"errors"
+	"maps"
 	"net/netip"
-	"time"
+	"slices"
 
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/circuit"
@@ -13,22 +14,22 @@ import (
 )
 
 // This file makes peers on links and circuits. Agents of 0.9.1 and 0.10.0 do so whenever a call is late or declined, and one of 0.9.1 has no other way without UDP.
-// Two newer agents do so only on a direct link, and only if the lock is off, or if neither the callee nor any relay has answered a call.
+// Two newer agents do so only where datagrams cannot: on a direct link if the lock is off, or if neither the callee nor any relay has
+// answered a call, and on a circuit if the relays may run 0.9.1 and none has answered.
 
-const (
-	// directLead is how long a direct dial may go unanswered before a relay is tried too.
-	directLead = 200 * time.Millisecond
-	// nextRelayAfter is how long a relay, or an address at which something answers, has before the next relay is tried too.
-	nextRelayAfter = time.Second
-	// relayLead is how long relays have alone, when the direct path has been seen to carry no datagrams.
-	relayLead = 2 * time.Second
-)
+// relaysFirst is how many rounds of dials go only through relays, when the direct path has been seen to carry no datagrams.
+const relaysFirst = 3
 
-// makesPeers reports whether a link that the want has dialled is to let the callee in, since no datagrams will.
-func (w *want) makesPeers() bool {
-	_, calls := w.agent.cfg.Tunnel.(meet.Tunnel)
+// makesPeers reports whether a link that this machine has dialled is to let the callee in, since no datagrams will.
+func (c *contact) makesPeers() bool {
+	a, w := c.agent, c.want
+	_, calls := a.cfg.Tunnel.(meet.Tunnel)
 	obstacle, _ := w.call.Obstacle()
-	return !calls || w.agent.lockOff || w.needsCircuit() || w.call != nil && obstacle == meet.Silence && !w.call.ReachesRelay()
+	unanswered := w.call != nil && obstacle == meet.Silence && !w.call.ReachesRelay()
+	if c.relayed {
+		return !calls || w.needsCircuit() || unanswered && !a.head.Settings().OldAgentsEnded
+	}
+	return !calls || unanswered || a.lockOff
 }
 
 // needsCircuit reports whether the callee has ignored the wish that both ends reach the relay on links, as an agent of 0.9.1 does.
@@ -41,7 +42,7 @@ func (w *want) needsCircuit() bool {
 // but leaves an old one's circuit to close if its call can do better.
 func (c *contact) letsIn() bool {
 	if c.want == nil {
-		return !c.consults || c.agent.lockOff
+		return !c.consults || c.agent.lockOff && !circuit.IsNested(c.link)
 	}
 	obstacle, _ := c.want.call.Obstacle()
 	return c.theirs.TunnelPort != 0 && (!c.relayed || !c.consults || obstacle == meet.Silence && !c.want.met)
@@ -75,27 +76,33 @@ func (a *Agent) leaveCircuit(s *meet.Session) error {
 	return nil
 }
 
-// A detour is a want's way through the relays. They are tried in turn, each while the earlier ones
-// go on, so a relay that stalls or lies costs nextRelayAfter and no more.
-type detour struct {
-	planned bool
-	// relays are those of this round that have not been tried.
-	relays []trust.Relay
-	// The next relay is due at dueAt, or at soonAt if no contact shows signs of life. None is dialled directly before directAt.
-	dueAt, soonAt, directAt time.Duration
+// blind reports whether the want is to dial without a word from the callee. It has no call, or the callee may run 0.9.1 and be silent for want of UDP.
+func (w *want) blind() bool {
+	head := w.agent.head
+	return w.call == nil || !head.Entry(w.slot).Occupied() || !head.Settings().OldAgentsEnded
 }
 
-// planDetour decides, when a want first dials, whether the direct path or the relays go first.
-func (w *want) planDetour() {
-	a, d, now := w.agent, &w.detour, w.agent.env.Uptime()
-	if d.planned || len(a.head.Settings().Relays) == 0 {
-		return
+// A detour is the relays that blind dials go through in turn.
+type detour struct {
+	untried []trust.Relay
+	tried   int
+}
+
+// dialCircuit dials through one more relay in each round of blind dials. It reports whether that round is to dial directly too.
+func (w *want) dialCircuit() (direct bool) {
+	a, d := w.agent, &w.detour
+	if !w.blind() || w.doubting || a.ready() != nil || slices.ContainsFunc(slices.Collect(maps.Values(w.contacts)), (*contact).reachedMachine) {
+		return true
 	}
-	d.planned, d.soonAt, d.dueAt = true, now+directLead, now+nextRelayAfter
-	if w.lacksDirectUDP() {
-		a.circuits.Shun(w.slot)
-		d.soonAt, d.dueAt, d.directAt = now, now, now+relayLead
+	if len(d.untried) == 0 {
+		d.untried = a.circuits.Toward(w.slot)
 	}
+	if len(d.untried) == 0 {
+		return true
+	}
+	w.dialOnce(circuit.Address(d.untried[0].Machine.Slot, w.slot))
+	d.untried, d.tried = d.untried[1:], d.tried+1
+	return d.tried > relaysFirst || !w.lacksDirectUDP()
 }
 
 // lacksDirectUDP reports whether the direct path seems to carry no datagrams. A contact on a link could succeed there again and again.
@@ -107,38 +114,6 @@ func (w *want) lacksDirectUDP() bool {
 	return (w.call.Unheard() && !w.lacksRelays() || p == nil && a.meetings.LacksUDP()) && a.head.Entry(w.slot).Depot != a.head.Entry(a.ownSlot()).Depot
 }
 
-// pursueDetour calls through the next relay if that is due, and returns the time until it is to look again.
-func (w *want) pursueDetour() time.Duration {
-	a, d, now := w.agent, &w.detour, w.agent.env.Uptime()
-	if !d.planned {
-		return nextRelayAfter
-	}
-	lively := false
-	for _, c := range w.contacts {
-		if c.reachedMachine() {
-			return nextRelayAfter // the gate decides the rest
-		}
-		lively = lively || c.relayed || c.answered()
-	}
-	if now < d.dueAt && (lively || now < d.soonAt) {
-		return min(d.dueAt-now, directLead)
-	}
-	if len(d.relays) == 0 {
-		d.relays = a.circuits.Toward(w.slot)
-	}
-	d.soonAt, d.dueAt = now+directLead, now+nextRelayAfter
-	if len(d.relays) == 0 {
-		return nextRelayAfter
-	}
-	relay := d.relays[0]
-	if d.relays = d.relays[1:]; len(d.relays) == 0 {
-		d.soonAt = now + max(nextRelayAfter, w.pause) // between rounds, it backs off as direct dials do
-		d.dueAt = d.soonAt
-	}
-	w.dialOnce(circuit.Address(relay.Machine.Slot, w.slot))
-	return directLead
-}
-
 // reachedMachine reports whether the other end has proved that it is the one that is wanted, and not a relay that poses as it.
 func (c *contact) reachedMachine() bool {
 	if c.theirs == nil {
@@ -146,14 +121,4 @@ func (c *contact) reachedMachine() bool {
 	}
 	k := &c.theirs.Credential
 	return k.Slot == c.want.slot && k.Identity == c.link.Peer() && c.agent.head.Showing(k) != nil
-}
-
-// decidesDetour reports whether a contact through a relay speaks for the want, although other dials are under way.
-func (w *want) decidesDetour(c *contact) bool {
-	for _, other := range w.contacts {
-		if other != c && other.answered() {
-			return false
-		}
-	}
-	return c.relayed && (c.reachedMachine() || len(w.detour.relays) == 0)
 }

@@ -279,8 +279,7 @@ func (w *want) pursue() time.Duration {
 	case obstacle != meet.Silence:
 		return searchAfter / 3
 	}
-	blind := w.call == nil || !a.head.Entry(w.slot).Occupied() || !a.head.Settings().OldAgentsEnded // a link may be the only way to an agent of 0.9.1
-	mayLink := blind || w.lacksRelays()
+	mayLink := w.blind() || w.lacksRelays()
 	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
@@ -293,16 +292,13 @@ func (w *want) pursue() time.Duration {
 	if !mayLink {
 		return searchAfter / 3
 	}
-	if blind { // relays that are silent may only be overloaded, so no circuit adds to their work
-		w.planDetour()
-	}
 	if now >= w.dialAt {
 		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)
 		if w.dial() && !w.vacant {
 			w.pause = min(2*w.pause, lastRedialDelay)
 		}
 	}
-	return min(w.dialAt-now, searchAfter/3, w.pursueDetour())
+	return min(w.dialAt-now, searchAfter/3)
 }
 
 // consult opens one link, by the way on which the callee has spoken, and returns the time until it is to look again. The call goes on beside it.
@@ -361,8 +357,11 @@ func (w *want) dial() bool {
 		a.noteWaiting()
 		a.feed.Seek()
 	}
+	if direct := w.dialCircuit(); !direct {
+		return true
+	}
 	for _, address := range w.addresses() {
-		if a.env.Uptime() >= w.detour.directAt && !w.dialOnce(address.String()) {
+		if !w.dialOnce(address.String()) {
 			return false
 		}
 	}
@@ -430,7 +429,7 @@ func (w *want) astray(link node.Link) error {
 
 // soleContact reports whether c's outcome decides the want.
 func (w *want) soleContact(c *contact) bool {
-	return (len(w.contacts) == 1 || w.decidesDetour(c)) && c.open
+	return (len(w.contacts) == 1 || c.relayed && c.reachedMachine()) && c.open
 }
 
 func (w *want) lost(c *contact, cause error) {
