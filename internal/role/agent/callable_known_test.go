@@ -47,7 +47,6 @@ func TestARelayThatHasLostItsHeadsAndItsPortsListensWithoutAReplica(t *testing.T
 	w.await(time.Minute, "its ports", func() bool { return len(hub.listening) > 0 })
 }
 
-// This is an expected failure. The ends turn to TLS only after two contacts that carried nothing.
 func TestAFirstCallIsQuickAtASiteThatDropsOnlyWireGuard(t *testing.T) {
 	w := newWAN(t, 22, 2)
 	router := netip.AddrFrom4([4]byte{192, 0, 2, 200})
@@ -55,6 +54,7 @@ func TestAFirstCallIsQuickAtASiteThatDropsOnlyWireGuard(t *testing.T) {
 	w.passes = func(from *site, to netip.AddrPort, d []byte) bool {
 		return !lane.IsWireGuard(d) || from != hotel && to.Addr() != router
 	}
-	gap := w.stream(hotel, other, 15*time.Second)
-	simtest.ExpectFault(t, gap > 5*time.Second, fmt.Sprint("no reply for ", gap))
+	if gap := w.stream(hotel, other, 15*time.Second); gap > 5*time.Second {
+		t.Errorf("no reply for %v", gap)
+	}
 }
