@@ -15,8 +15,9 @@ import (
 type tracer struct {
 	// tag starts every datagram of denials, and their route follows it.
 	tag [4]byte
-	// heard is the latest such datagram.
-	heard source
+	// heard is the first such datagram of the latest burst, since later ones are mostly its copies.
+	heard   source
+	heardAt time.Time
 	// handling is the link that the machine has dialled, whose message the agent is being given.
 	handling source
 
@@ -24,6 +25,8 @@ type tracer struct {
 	from                      source
 	taken, verified, passedOn time.Time
 }
+
+const burstSpan = time.Millisecond
 
 type source struct {
 	way     record.Way
@@ -35,13 +38,15 @@ type source struct {
 func (t *tracer) probes(hear func(netip.AddrPort, []byte)) func(netip.AddrPort, []byte) {
 	return func(from netip.AddrPort, datagram []byte) {
 		if rest, ofDenials := bytes.CutPrefix(datagram, t.tag[:]); ofDenials && len(rest) > 0 {
+			way := record.Shout
 			switch wire.Route(rest[0]) {
 			case wire.FromSigner:
-				t.heard = source{way: record.SignerDatagram, address: from}
+				way = record.SignerDatagram
 			case wire.FromParent:
-				t.heard = source{way: record.ParentDatagram, address: from}
-			default:
-				t.heard = source{way: record.Shout, address: from}
+				way = record.ParentDatagram
+			}
+			if now := time.Now(); now.Sub(t.heardAt) > burstSpan || t.taken.After(t.heardAt) {
+				t.heard, t.heardAt = source{way: way, address: from}, now
 			}
 		}
 		hear(from, datagram)
