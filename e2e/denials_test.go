@@ -141,7 +141,10 @@ func TestG4AReleaseEndsWhatAThiefHasShownEachNode(t *testing.T) {
 		s.awaitDenials(2, shown[0])
 		s.kill(shown[0])
 	}
-	s.start("replica1", "a", "b", "c", "d")
+	s.start("replica1", "signer1") // a signer that starts beside the machines takes the holds of whoever answers first
+	s.awaitDenials(2, "signer1")
+	s.kill("signer1")
+	s.start("a", "b", "c", "d")
 	s.awaitDenials(2, "replica1", "a", "b", "c", "d")
 	s.start("signer1", "signer2", "signer3")
 	s.awaitDenials(0, "replica1", "signer1")
