@@ -29,8 +29,8 @@ type broadcasts struct {
 	timer   node.Timer
 	// fromSigner, fromParent and shouted have the denials that datagrams of each route have lately brought.
 	fromSigner, fromParent, fromAbroad, shouted recent[trust.Hash]
-	// orphaned says that the latest datagram was a shout, and no parent's.
-	orphaned bool
+	// shoutAt and treeAt are the uptimes of the latest shout, and of the latest datagram of a signer or a parent.
+	shoutAt, treeAt time.Duration
 	// awaiting is set while a parent has time to repeat a denial.
 	awaiting bool
 	// rounds bounds the shouts, and abroad the denials that they take to other depots.
@@ -117,13 +117,14 @@ func (s *broadcasts) awaitRepeat() {
 		return
 	}
 	s.awaiting = true
-	wait, shouted := hedge+s.slack, s.orphaned && s.bringing == nil
+	since := s.env.Uptime() - shoutAllAfter
+	wait, shouted := hedge+s.slack, s.shoutAt > since && s.treeAt < since && s.bringing == nil
 	if shouted {
-		wait = shoutAllAfter + s.slack
+		wait = broadcastAfter + s.slack
 	}
 	s.env.After(wait, func() {
 		s.awaiting = false
-		if t := s.source(); shouted && s.orphaned {
+		if t := s.source(); shouted && s.treeAt < since {
 			s.doubt()
 		} else if !shouted && t != nil && t.near && t.link.Silence() > wait+moment {
 			t.challenge()
@@ -212,7 +213,11 @@ func (s *broadcasts) hear(datagram []byte) {
 	if codec.Decode(slices.Clone(datagram), &heard) != nil {
 		return
 	}
-	s.orphaned = heard.IsShout()
+	if heard.IsShout() {
+		s.shoutAt = s.env.Uptime()
+	} else {
+		s.treeAt = s.env.Uptime()
+	}
 	s.note(&heard)
 	s.feed.Board().Hear(&heard)
 }
