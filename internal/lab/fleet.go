@@ -33,7 +33,7 @@ type machine struct {
 	voucher int
 	inUse   bool // a member that the load may pick
 	stops   int  // crashes and freezes in force
-	touched bool // has lagged, crashed, frozen or been cut off
+	touched bool // has lagged, roamed, crashed, frozen or been cut off
 }
 
 func (m *machine) place() worker.Place {

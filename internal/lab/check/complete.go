@@ -211,13 +211,13 @@ func (c *checker) checkSettling() {
 		if settled[m.ID] {
 			tried = 1
 		}
-		if m.Lagging || len(m.struck) > 0 {
+		if m.Lagging || len(m.struck)+len(m.roaming) > 0 {
 			touched, touchedSettled = touched+1, touchedSettled+tried
 		}
 		if c.log.handedOverSince(m.Identity, c.run.StartHeight) {
 			handedOver, handedOverSettled = handedOver+1, handedOverSettled+tried
 		}
 	}
-	c.complete.expectf(touchedSettled >= min(touched, settleSample), "%d of the %d machines that were stopped, lagged or were cut off made an exchange after settling", touchedSettled, touched)
+	c.complete.expectf(touchedSettled >= min(touched, settleSample), "%d of the %d machines that lagged, roamed, or were stopped or cut off made an exchange after settling", touchedSettled, touched)
 	c.complete.expectf(handedOverSettled >= min(handedOver, settleSample/5), "%d of the %d machines that were handed over made an exchange after settling", handedOverSettled, handedOver)
 }

@@ -134,6 +134,9 @@ var enforcementBreaches = []breach{
 		f.Runs[0].Scenario.Events[2].Count++
 	}},
 	{"frozen machine does not prove itself", "record", "after settling", func(f *fixture) { f.strike(scenario.FreezeMachines, remote, 4.5, 5) }},
+	{"roamer does not prove itself", "record", "after settling", func(f *fixture) {
+		f.fault(scenario.Event{Do: scenario.Roam, Count: 1}, record.Fault{Start: at(4.5), End: at(4.5), Machines: []record.MachineID{remote}})
+	}},
 	{"too few of a switched-off fleet boot", "record", "5 machines began the run, of 6", func(f *fixture) {
 		f.Runs[0].Scenario.Fleet = scenario.Fleet{Machines: 100, Running: 6}
 	}},
@@ -209,6 +212,7 @@ func TestAHandheldIsExcusedForOneSecondAfterItRoams(t *testing.T) {
 		f.Machines[remote].Handheld = true
 		f.fault(scenario.Event{Do: scenario.Roam, Count: 1}, record.Fault{Start: at(roamed), End: at(roamed), Machines: []record.MachineID{remote}})
 		f.delay(remote, rotateHeight, 5.2)
+		f.exchange(record.Settle, remote, steady, 9, 0)
 		r := mustPass(t, f)
 		expectLatency(t, "wired", r.WiredEnforced, 4, 100)
 		expectLatency(t, "mobile", r.MobileEnforced, samples, float64(samples)*1200)
