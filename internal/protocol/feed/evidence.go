@@ -163,7 +163,7 @@ func FrontFor(sight *trust.Sight, slots []uint32, after, claimed uint64) *wire.F
 // onAskFront takes no turn, since its answer is small and traffic waits for it.
 func (sc *scout) onAskFront(p *peer, m *wire.AskFront) {
 	front := new(wire.Front)
-	if len(m.Wants) > 0 && p.Link.Backlog() <= maxUnread { // an Echo wants nothing
+	if m.After != onlyEcho && p.Link.Backlog() <= maxUnread {
 		front = FrontOf(sc.Sight(), m)
 	}
 	sc.tellUnsure(p)

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"math"
+
 	"meshlock/internal/protocol/node"
 	"meshlock/internal/protocol/wire"
 )
@@ -33,12 +35,15 @@ func (st *station) Sure(link node.Link) bool {
 	return p != nil && !p.isUnsure && (p.Follow != 0 || st.Level(link))
 }
 
+// onlyEcho is the height after which an echo asks. A question that wants no page is otherwise for proof of a later head.
+const onlyEcho = math.MaxUint64
+
 // Echo has the other end of a link send an empty wire.Front, which waits for no turn. It reports false if the link owes another.
 func (st *station) Echo(link node.Link) bool {
 	p := st.byLink[link]
 	if p == nil || !p.Marked || st.owesFront(p) {
 		return false
 	}
-	st.send(p, wire.Encode(&wire.AskFront{After: st.Sight().Height()}))
+	st.send(p, wire.Encode(&wire.AskFront{After: onlyEcho}))
 	return true
 }
