@@ -2,7 +2,7 @@
 
 **The problem.** 0.9.1 served 1,650 new callers a second on four cores, of a roofline of 7,000. A peer took 51 KiB, and a fast transfer 200 MiB.
 
-**The targets for new callers and for memory are missed.** [The manual](../docs/performance.md#one-busy-server) has the figures from a quiet host, as does [the section on a long rush](#a-long-rush).
+[Callers in hand](callers-in-hand.md) has later work. **The targets for new callers and for memory are missed.** [The manual](../docs/performance.md#one-busy-server) has the figures from a quiet host, as does [the section on a long rush](#a-long-rush).
 The other figures here are from a shared VM with a load average of 95 to 445 on 32 cores, where even 0.9.1 served a fifth of its known rate. `bench/loads` has the loads.
 
 ## Where the time goes
