@@ -34,16 +34,17 @@ A module cannot replace one package of another, so that change needs a fork of s
 4. **Workers yield after each handshake.** Go otherwise lets each keep its core for 10 ms, at every step of a packet's way.
 5. **Under four signatures are checked one by one.** A batch of two took 97 to 110 µs, and two single checks take 78.
 6. **A prompt reply draws no ping.** A server pinged each caller half a second after its last reply, which doubled the packets of 20,000 callers that ask every 2.5 s. TCP gains nothing, since its last packet is an acknowledgement.
-7. **A caller that is told "busy" asks again in 1 to 2 s,** and no sooner. With the server of 0.10.0, that alone cut "busy" from 76,511 to 46,307 for 12,000 callers.
+7. **A caller that is told "busy" asks again in 1 to 2 s,** and no sooner. With an unchanged server, that alone cut "busy" from 76,511 to 46,307 for 12,000 callers.
 8. **Calls from one network wait in a second line** once 64 of them wait: see [the flood](bugs/bug-flood-of-calls-keeps-callers-out.md).
 
 The host had a load average of 100 to 340 on 32 cores, so the gain of each step alone could not be timed. Processor time for each caller varied by 25% between runs of one build. These were counted:
 
 | | Before | After |
 |---|---|---|
-| Step 2, first without and then with counting until the first packet: repeated contacts among 20,000 callers of a starved server, one run each | 8,885 | 0, at half the offered rate; 1 in the restart that followed |
+| Step 2, counting until the first packet: contacts that 14,000 callers of a starved server needed, in two alternating pairs | 31,241; 14,022 | 14,240; 14,045 |
 | Step 3: a denial is stored under three times the load, in the simulation | 190 ms | 20 to 91 ms |
-| Steps 1 to 4: callers of `overloaded-server-answers-nobody` that are answered within 10 s, of 104 | 55 and 62, on another day | 104, 76 and 69 |
+| All steps: callers of `overloaded-server-answers-nobody` that are answered within 10 s, of 104 | 55; 62, on another day | 90; 68; 84 |
+| Of those, within 5 s. The server has time for about 52. | under half | 65; 33; 59 |
 
 ## Options that were set aside, and wrong guesses
 
