@@ -16,8 +16,8 @@ import (
 // Datagrams have no congestion control, and on a full line the copies would only queue behind their originals.
 const maxResent, resentLife = 2 * circuit.PerDepot, time.Second
 
-// fullRelaysTurn is how long a relay that has a queue of requests is the only one to be asked.
-const fullRelaysTurn = time.Second
+// fullRelaysTurn is how long a relay that has a queue of requests is the only one to be asked. It drops a request that has waited so long.
+const fullRelaysTurn = 3 * resendAfter
 
 // maxAsked is how many of its latest requests a Call takes replies to.
 const maxAsked = 16
@@ -25,6 +25,7 @@ const maxAsked = 16
 // A route is where the copies of one Call have gone: to the callee's addresses, and to its relays in turn.
 type route struct {
 	copies    int
+	rounds    uint32
 	addresses []netip.AddrPort
 	// untried are the relays of this round that have not been asked by UDP, and untriedByLink on a link.
 	untried, untriedByLink []trust.Relay
@@ -33,8 +34,6 @@ type route struct {
 	hasUDP bool
 	// turnUntil is how long the last relay that was asked has the call to itself, if it has said that it is working on that.
 	turnUntil time.Duration
-	// crowded says that a relay has had no time to open a request. The others probably have queues too.
-	crowded bool
 	// link leads to the last relay that was asked on one, and has had its time at nextDialAt.
 	link       *relayLink
 	nextDialAt time.Duration
@@ -74,12 +73,10 @@ func (m *Meetings) mayResend() bool {
 func (c *Call) sendCall() {
 	m, r, relays := c.m, &c.route, 1
 	if r.copies++; len(r.untried) == 0 {
-		r.untried = m.cfg.Toward(c.callee.Slot)
+		r.nextRound(m.cfg.Toward(c.callee.Slot))
 	}
 	onlyRelays := len(r.untried) > 0 && (c.callee.LinksOnly || c.record.holds(m.Uptime()))
 	switch now := m.Uptime(); {
-	case r.crowded && now-r.asked[len(r.asked)-1].at < fullRelaysTurn: // even to drop a request takes a relay some time
-		relays = 0
 	case c.callee.LinksOnly, !onlyRelays && (c.present() || r.copies == 1 && c.looksDirect()), now < r.turnUntil:
 		relays = 0
 	case r.copies >= circuit.PerDepot && c.Lead() > 0 && r.turnUntil == 0:
@@ -101,6 +98,15 @@ func (c *Call) sendCall() {
 		}
 		m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, c.outgoing.Call)
 	}
+}
+
+// nextRound takes the caller's own relay and the depot's first few, and two of the rest in turn. Those can only pass a ring on, unless the first few are down.
+func (r *route) nextRound(relays []trust.Relay) {
+	const always, inTurn = 1 + circuit.PerDepot, 2
+	if r.untried = relays; len(relays) > always+inTurn {
+		r.untried = append(relays[:always], circuit.From(relays[always:], r.rounds*inTurn)[:inTurn]...)
+	}
+	r.rounds++
 }
 
 // looksDirect reports whether the callee is in this depot, or in one that has answered directly, or has a public address, so that a relay would probably work for nothing.
@@ -202,7 +208,7 @@ func (c *Call) askAnew(relay trust.Relay, link *relayLink) {
 func (c *Call) takeReceipt(from way, id greeting.ID) {
 	for _, a := range c.route.asked {
 		if a.id == id {
-			a.arrived, c.route.crowded = true, true
+			a.arrived, c.route.turnUntil = true, max(c.route.turnUntil, a.at+fullRelaysTurn)
 		}
 	}
 	if from.link == nil {

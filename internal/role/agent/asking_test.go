@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,5 +66,27 @@ func TestOldCallsToMachinesThatAreOffShareAFixedRate(t *testing.T) {
 	requests := w.countRequests(a)
 	if sendToAll(lasting); len(requests) > 250*lasting {
 		t.Errorf("it sealed %d requests a second", len(requests)/lasting)
+	}
+}
+
+// The first relay is full, and drops the request. Two of the depot's own three are frozen.
+func TestAReceiptFromOneRelayDoesNotSlowTheWayPastSilentOnes(t *testing.T) {
+	w := newWAN(t, 33, 6)
+	a, b := w.inner("leeds", "random"), w.inner("york", "random")
+	var asked []netip.AddrPort
+	w.passes = func(from *site, to netip.AddrPort, datagram []byte) bool {
+		if from != a || lane.TypeOf(datagram) != lane.Request {
+			return true
+		}
+		if len(asked) == 0 {
+			w.world.After(roundTrip, func() { a.events.Datagram(lane.Origin{From: to}, greeting.Receipt(datagram), func() {}) })
+		}
+		if !slices.Contains(asked, to) {
+			asked = append(asked, to)
+		}
+		return slices.Index(asked, to) == 3
+	}
+	if gap := w.stream(a, b, 8*time.Second); gap > 3*time.Second {
+		t.Errorf("no reply for %v", gap)
 	}
 }
