@@ -158,3 +158,23 @@ func TestAnOldCallerMovesItsPeerOffACircuitWithoutANewSession(t *testing.T) {
 		t.Errorf("the path is %+v, after %d sessions", via, callee.resets)
 	}
 }
+
+func TestAnEndThatIsBehindOpensNoLinkWhileItsDepotGrantsNoPermit(t *testing.T) {
+	eachWayLate(t, func(t *testing.T, c *lateCall, from, to *site) {
+		const fetching = 3 * time.Second
+		late, until, greetings := c.world.Intercept, c.world.Elapsed()+fetching, 0
+		c.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+			switch m := m.(type) {
+			case *wire.Permit:
+				m.Granted = false
+			case *wire.Hello:
+				greetings++
+			}
+			return c.world.Elapsed() >= until || late(from, to, m)
+		}
+		c.world.After(fetching, func() { c.commit() })
+		if gap := c.stream(from, to, 8*time.Second); gap < fetching || gap > 5*time.Second || greetings > 0 {
+			t.Errorf("the first reply took %v, and %d greetings went on links", gap, greetings)
+		}
+	})
+}
