@@ -122,6 +122,8 @@ type link struct {
 	provesAgainAt time.Duration
 	// owed are the denials that it gets at the next repair.
 	owed []trust.Denial
+	// inTurn are those that a mobile machine gets in its turn.
+	inTurn []denialFrames
 	// noDatagrams and toldNoDatagrams say that wire.NoDatagrams has been received and sent.
 	noDatagrams, toldNoDatagrams bool
 

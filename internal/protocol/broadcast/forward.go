@@ -29,37 +29,6 @@ func IsBulk(d trust.Denial) bool {
 // SetDepot tells a machine's Board where it is.
 func (b *Board) SetDepot(depot roster.Depot) { b.depot = depot }
 
-// roamerGap is the pause, for each mobile machine of a relay, before they are all sent denials again. So a run of denials shares packets.
-const roamerGap = 50 * time.Microsecond
-
-// roamers are the denials that mobile machines have yet to be sent. They come last, since whole depots wait behind the other links.
-type roamers struct {
-	waiting []arrival
-	quietAt time.Duration
-}
-
-func (b *Board) forwardToRoamers(news []arrival) {
-	r, env := &b.roamers, b.table.Env
-	if !slices.ContainsFunc(b.table.Peers(), func(p *neighbour.Peer) bool { return p.Roams }) {
-		return
-	}
-	if r.waiting = append(r.waiting, news...); len(r.waiting) > len(news) {
-		return
-	}
-	send := func() {
-		began := env.Uptime()
-		// Each mobile machine follows one of its relays, so all have a copy before any has a second.
-		links := b.forward(r.waiting, func(p *neighbour.Peer) bool { return p.Roams && p.Follower != 0 })
-		links += b.forward(r.waiting, func(p *neighbour.Peer) bool { return p.Roams && p.Follower == 0 })
-		*r = roamers{quietAt: began + time.Duration(links)*roamerGap}
-	}
-	if wait := r.quietAt - env.Uptime(); wait > 0 {
-		env.After(wait, send)
-	} else {
-		env.PostFirst(send)
-	}
-}
-
 // A forwarding is one denial on its way to the links.
 type forwarding struct {
 	arrival
@@ -69,25 +38,19 @@ type forwarding struct {
 	frames denialFrames
 }
 
-// forward puts new denials on some of the links, and returns how many those are.
-func (b *Board) forward(news []arrival, among func(*neighbour.Peer) bool) (links int) {
-	peers, all := b.table.Peers(), make([]forwarding, len(news))
-	for i, a := range news {
-		all[i] = forwarding{arrival: a, twin: b.table.TwinOf(a.from), quick: !b.table.Server && fitsDatagram(a.Denial), spares: len(peers)}
-		if a.from != nil && b.table.Server { // every signer has links into a large depot, so it sends another's denial down only one of its own
-			all[i].spares = 1
-		}
+// forward puts a new denial on the links, or notes that they are owed it.
+func (b *Board) forward(a arrival) {
+	peers := b.table.Peers()
+	f := forwarding{arrival: a, twin: b.table.TwinOf(a.from), quick: !b.table.Server && fitsDatagram(a.Denial), spares: len(peers)}
+	if a.from != nil && b.table.Server { // every signer has links into a large depot, so it sends another's denial down only one of its own
+		f.spares = 1
 	}
 	first := b.table.Env.Rand().IntN(max(1, len(peers)))
-	for i := range peers {
-		if p := peers[(first+i)%len(peers)]; among(p) {
-			links++
-			for i := range all {
-				b.forwardTo(p, &all[i])
-			}
+	for i := range 2 * len(peers) { // mobile machines come second, since whole depots wait behind the others
+		if p := peers[(first+i)%len(peers)]; p.Roams == (i >= len(peers)) {
+			b.forwardTo(p, &f)
 		}
 	}
-	return links
 }
 
 // forwardTo sends a peer a denial, notes that it is owed it, or leaves it to others.
@@ -119,7 +82,11 @@ func (b *Board) forwardTo(p *neighbour.Peer, f *forwarding) {
 		if f.frames == nil {
 			f.frames = b.framesOf(f.Denial)
 		}
-		b.pass(p, f.frames)
+		if p.Roams {
+			b.passInTurn(p, f.frames)
+		} else {
+			b.pass(p, f.frames)
+		}
 	}
 }
 
@@ -224,12 +191,14 @@ func (b *Board) framesOf(d trust.Denial) (frames denialFrames) {
 }
 
 // pass puts a denial on a link, ahead of whatever a slow line is holding up.
-func (b *Board) pass(p *neighbour.Peer, frames denialFrames) {
+func (b *Board) pass(p *neighbour.Peer, frames denialFrames) { b.passBy(p.Link.SendFirst, p, frames) }
+
+func (b *Board) passBy(send func(wire.Frame), p *neighbour.Peer, frames denialFrames) {
 	for _, form := range frames {
 		if form.announcement == nil || b.table.Server && b.table.InAuthority(p) {
-			p.Link.SendFirst(form.whole)
+			send(form.whole)
 		} else {
-			p.Link.SendFirst(form.announcement)
+			send(form.announcement)
 		}
 	}
 }

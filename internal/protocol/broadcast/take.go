@@ -66,8 +66,9 @@ func (b *Board) takeDenial(from *neighbour.Peer, d trust.Denial) error {
 func (b *Board) spread(news []arrival) {
 	b.trace(Verified, nil)
 	b.sendDatagrams(news)
-	b.forward(news, func(p *neighbour.Peer) bool { return !p.Roams })
-	b.forwardToRoamers(news)
+	for _, a := range news {
+		b.forward(a)
+	}
 	b.trace(PassedOn, nil)
 	for _, a := range news {
 		b.enforce(a.Denial)
