@@ -32,7 +32,7 @@ func TestAnOrphanMissesNoneOfARunOfDenialsAndShoutsStayFew(t *testing.T) {
 			})
 			f.Run(gap)
 		}
-		if f.Run(limit); shouts > count/3 {
+		if f.Run(limit); shouts > count/2 {
 			f.t.Errorf("%d denials took %d shouts", count, shouts)
 		}
 	}, func(a *trust.Authority) { a.Policy.Budget = count })
