@@ -26,6 +26,8 @@ const (
 	maxOutgoing = 4096
 	// A port has a socket for each processor, and maxSockets at most.
 	maxSockets = 8
+	// A datagram that has waited in the socket for longestWait has been sent again, and would only make the copy wait too.
+	longestWait = 2 * time.Second
 	// readPause follows a failure to read.
 	readPause = 10 * time.Millisecond
 )
@@ -173,13 +175,15 @@ func (f *Forwarder) read(socket *tunnel.BatchSocket, events lane.Events) {
 		} else if err != nil {
 			time.Sleep(readPause)
 		}
-		f.forward(datagrams, origins, events, out.add)
-		socket.Send(out.take())
+		if waited := socket.Waited(); waited < longestWait {
+			f.forward(datagrams, origins, waited, events, out.add)
+			socket.Send(out.take())
+		}
 	}
 }
 
 // forward handles a batch in runs, each of one tag from one address.
-func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, events lane.Events, send func(lane.Origin, [][]byte)) {
+func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, waited time.Duration, events lane.Events, send func(lane.Origin, [][]byte)) {
 	for len(datagrams) > 0 {
 		first, origin, tag, n := datagrams[0], origins[0], lane.TagOf(datagrams[0]), 1
 		for lane.IsWireGuard(first) && n < len(datagrams) && lane.IsWireGuard(datagrams[n]) && lane.TagOf(datagrams[n]) == tag && origins[n] == origin {
@@ -190,7 +194,7 @@ func (f *Forwarder) forward(datagrams [][]byte, origins []lane.Origin, events la
 		f.mu.RUnlock()
 		switch run := datagrams[:n]; {
 		case lane.TypeOf(first) == lane.Request:
-			events.Requested(origin, first)
+			events.Requested(origin, first, waited)
 		case !known || origin.From != route.From:
 		case lane.IsSealed(first):
 			events.Stranded(tag, run)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"meshlock/internal/edge/tunnel"
 	"meshlock/internal/protocol/circuit/lane"
@@ -41,9 +42,9 @@ func TestOnlyARoutesOwnAddressIsForwardedAndInBatches(t *testing.T) {
 		}
 	}
 	f.forward([][]byte{packet(1), packet(1), packet(1), packet(1), packet(9), packet(3), packet(1)},
-		[]lane.Origin{caller, caller, caller, stranger, caller, caller, caller}, events, send)
+		[]lane.Origin{caller, caller, caller, stranger, caller, caller, caller}, 0, events, send)
 	f.DropRoute(1)
-	f.forward([][]byte{packet(1)}, []lane.Origin{caller}, events, send)
+	f.forward([][]byte{packet(1)}, []lane.Origin{caller}, 0, events, send)
 	if !slices.Equal(batches, []int{3, 1}) || stranded != 1 {
 		t.Errorf("batches %v, %d stranded", batches, stranded)
 	}
@@ -53,8 +54,8 @@ func FuzzAStrangerGetsNothingForwarded(f *testing.F) {
 	f.Add(packet(1), packet(3))
 	f.Add([]byte{}, append([]byte{byte(lane.Note)}, packet(1)[1:]...))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		routed().forward([][]byte{first, second}, []lane.Origin{stranger, stranger},
-			lane.Events{Requested: func(lane.Origin, []byte) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
+		routed().forward([][]byte{first, second}, []lane.Origin{stranger, stranger}, 0,
+			lane.Events{Requested: func(lane.Origin, []byte, time.Duration) {}, Stranded: func(lane.Tag, [][]byte) { t.Error("stranded") }},
 			func(lane.Origin, [][]byte) { t.Error("forwarded") })
 	})
 }

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"meshlock/internal/edge/edgetest"
+	"meshlock/internal/edge/sockets"
 	"meshlock/internal/protocol/node"
 )
 
@@ -347,5 +349,41 @@ func TestAGreetingMustBeOneSmallRecord(t *testing.T) {
 		conn := plainClient(t, server, "127.0.0.1")
 		write(t, conn, []byte(sent))
 		awaitHangUp(t, conn)
+	}
+}
+
+func TestAGreetingWhoseDiallerHasGoneCostsNoHandshake(t *testing.T) {
+	const gone = 20
+	server, client := newServer(t, Limits{}), newClient(t)
+	server.setPatience(edgetest.Patience)
+	server.mu.Lock()
+	server.lobby.turns = 0
+	server.mu.Unlock()
+	for range gone {
+		client.dial(server, []byte("gone"))
+	}
+	edgetest.Eventually(t, "they wait in the lobby", func() bool { return server.inLobby() == gone })
+	client.do(func() { client.Fail(errors.New("it gives up")) })
+	edgetest.Eventually(t, "their ends arrive", func() bool {
+		server.mu.Lock()
+		defer server.mu.Unlock()
+		for _, room := range []*waitingRoom[greeting]{&server.lobby.waiting, &server.lobby.aside} {
+			for _, queue := range room.bySource {
+				if slices.ContainsFunc(queue, func(g greeting) bool { return !sockets.HungUp(g.Conn) }) {
+					return false
+				}
+			}
+		}
+		server.lobby.turns = maxTurns
+		return true
+	})
+	server.usher()
+	edgetest.Eventually(t, "their turns end", func() bool {
+		server.mu.Lock()
+		defer server.mu.Unlock()
+		return server.lobby.empty() && server.lobby.turns == maxTurns
+	})
+	if sent := server.Stats().SentBytes; sent > gone*uint64(len(busyAlert)) {
+		t.Errorf("it sent them %d bytes", sent)
 	}
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -45,7 +46,9 @@ const maxHandshake = 8 << 10
 var errLongHandshake = errors.New("the other end's handshake is too long")
 
 func (t *transport) Read(p []byte) (int, error) {
-	if t.greeting != nil {
+	if t.greeting != nil && sockets.HungUp(t.Conn) { // a node that has stood still finds thousands whose diallers have given up
+		return 0, io.EOF
+	} else if t.greeting != nil {
 		n := copy(p, t.greeting)
 		if t.greeting = t.greeting[n:]; len(t.greeting) == 0 {
 			t.greeting = nil

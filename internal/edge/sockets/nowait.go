@@ -24,6 +24,19 @@ func TryWrite(conn net.Conn, data []byte) (written int) {
 	return max(written, 0)
 }
 
+// HungUp reports whether the other end of a stream is known to have closed it, with nothing left to read.
+func HungUp(conn net.Conn) (closed bool) {
+	if conn, is := conn.(*net.TCPConn); is {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				n, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK)
+				closed = n == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+			})
+		}
+	}
+	return closed
+}
+
 // TrySend sends one datagram to many addresses in few system calls, until the socket is full. It returns how many it is done with,
 // which includes those that cannot be reached. No other write may be under way. A wrapper passes the call on by having this method.
 func TrySend(conn PacketConn, datagram []byte, to []netip.AddrPort) (done int) {

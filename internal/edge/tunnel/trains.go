@@ -26,8 +26,9 @@ type BatchSocket struct {
 	from    []conn.Endpoint
 	// silences is shared by the sockets of a port, since a receiver may answer at any of them.
 	silences *silences
-	// many is nil unless the socket is the system's.
-	many *manySender
+	// many and reader are nil unless the socket is the system's.
+	many   *manySender
+	reader *trainReader
 }
 
 // A Run is datagrams for one receiver, none of them empty.
@@ -73,8 +74,9 @@ func sharePort(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, un
 func systemBatchSocket(socket *net.UDPConn, shared *silences) *BatchSocket {
 	bind := &systemBind{pace: pace{buffer: sendBuffer}}
 	bind.socket.Store(socket)
-	s := newBatchSocket(bind, newTrainReader(socket, &bind.thaw, relayTrainsAtOnce).receive, shared)
-	s.many = &manySender{bind: bind, socket: socket, batches: ipv4.NewPacketConn(socket)}
+	reader := newTrainReader(socket, &bind.thaw, relayTrainsAtOnce)
+	s := newBatchSocket(bind, reader.receive, shared)
+	s.reader, s.many = reader, &manySender{bind: bind, socket: socket, batches: ipv4.NewPacketConn(socket)}
 	return s
 }
 
@@ -101,6 +103,14 @@ func (s *BatchSocket) Receive(datagrams [][]byte, origins []lane.Origin) ([][]by
 	}
 	s.silences.heard(origins)
 	return datagrams, origins, err
+}
+
+// Waited returns how long ago the last datagram that Receive gave reached the host, or zero if that is unknown.
+func (s *BatchSocket) Waited() time.Duration {
+	if s.reader == nil || s.reader.arrived.IsZero() {
+		return 0
+	}
+	return max(0, time.Since(s.reader.arrived))
 }
 
 // Send sends each run from the address that its receiver has called, with few system calls. What cannot be sent is dropped, as if it were lost.

@@ -95,3 +95,26 @@ func TestARelaysSocketsShareAPortAndSendPastARunThatFails(t *testing.T) {
 		t.Error("one socket got all senders")
 	}
 }
+
+func TestARelaysSocketKnowsHowLongADatagramHasWaited(t *testing.T) {
+	t.Parallel()
+	const wait = 100 * time.Millisecond
+	in := newNamespace(t)
+	in.sh("ip link set lo up")
+	var relay *tunnel.BatchSocket
+	var end net.Conn
+	in.do(func() {
+		relay, end = must(tunnel.OpenBatchSockets(nil, netip.MustParseAddrPort("0.0.0.0:7413"), 1))[0], must(net.Dial("udp", "127.0.0.1:7413"))
+	})
+	defer relay.Close()
+	defer end.Close()
+	returns(t, func() {
+		for relay.Waited() < wait { // the kernel begins to stamp a moment after the first socket has asked
+			must(end.Write([]byte{1}))
+			time.Sleep(wait)
+			if _, _, err := relay.Receive(nil, nil); err != nil {
+				return
+			}
+		}
+	})
+}

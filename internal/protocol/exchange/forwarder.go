@@ -3,6 +3,7 @@ package exchange
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"meshlock/internal/protocol/circuit/lane"
 	"meshlock/internal/protocol/meet/greeting"
@@ -39,8 +40,8 @@ func (in *inbox) takeAll() []*sealedRequest {
 func (x *Exchange) events() lane.Events {
 	in := new(inbox)
 	return lane.Events{
-		Requested: func(origin lane.Origin, datagram []byte) {
-			if in.put(&sealedRequest{way: way{origin: origin}, datagram: slices.Clone(datagram), strays: x.strays}) {
+		Requested: func(origin lane.Origin, datagram []byte, waited time.Duration) {
+			if in.put(&sealedRequest{way: way{origin: origin}, datagram: slices.Clone(datagram), waited: waited, strays: x.strays}) {
 				x.env.PostLast(func() { x.requested(in.takeAll()...) })
 			}
 		},

@@ -43,8 +43,9 @@ func (in *intake) waiting() int { return len(in.answers) + len(in.calls) + len(i
 type sealedRequest struct {
 	way      way
 	datagram []byte
-	at       time.Duration
-	strays   *rate.Limiter
+	// It reached the host at an uptime, and waited for some time in the socket.
+	at, waited time.Duration
+	strays     *rate.Limiter
 	// opened is set beside the loop, and stays nil for a false one.
 	opened *greeting.Request
 }
@@ -64,12 +65,9 @@ func (x *Exchange) requested(arrived ...*sealedRequest) {
 
 func (x *Exchange) sort(r *sealedRequest) {
 	in, by, datagram := &x.intake, r.way, r.datagram
-	r.at = x.env.Uptime()
+	r.at = x.env.Uptime() - r.waited
 	if b := x.bridges[x.requests.ticketOf(greeting.IDOf(datagram))]; b != nil && b.ends[0].way == by {
 		b.replyAgain()
-	}
-	if !x.worthOpening(r) {
-		return
 	}
 	tag, queue := lane.TagOf(datagram), &in.answers
 	switch tag {
@@ -78,8 +76,13 @@ func (x *Exchange) sort(r *sealedRequest) {
 	case greeting.NoReceipt:
 		queue = &in.repeats
 	}
-	*queue = withNewest(*queue, r)
-	if tag == 0 && in.waiting() > in.size && r.strays.TokensAt(x.clock()) >= strayBurst/2 { // in a flood of junk the caller does better on a link
+	worth := x.worthOpening(r)
+	if worth {
+		*queue = withNewest(*queue, r)
+	}
+	// In a flood of junk the caller does better on a link.
+	behind := worth && in.waiting() > in.size || r.waited >= longestUnopened
+	if tag == 0 && behind && r.strays.TokensAt(x.clock()) >= strayBurst/2 {
 		x.sendBy(by, [][]byte{greeting.Receipt(datagram)})
 	}
 }

@@ -213,7 +213,7 @@ func (s *site) Send(to lane.Origin, datagrams [][]byte) {
 func (s *site) forward(from netip.AddrPort, datagram []byte) {
 	switch route := s.routes[lane.TagOf(datagram)]; {
 	case lane.TypeOf(datagram) == lane.Request:
-		s.handlers.Requested(lane.Origin{From: from}, datagram)
+		s.handlers.Requested(lane.Origin{From: from}, datagram, 0)
 	case from != route.From:
 	case route.To.From.IsValid() && lane.IsWireGuard(datagram):
 		route.Tag.Mark(datagram)

@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"net/netip"
+	"time"
 )
 
 // A Tag names one end of one circuit at a relay. It has 24 bits, and zero means no relay.
@@ -121,8 +122,8 @@ type Route struct {
 
 // Events are what a forwarder hands to its relay. They are called on the forwarder's goroutines, keep nothing and do not block.
 type Events struct {
-	// Requested gets each datagram that has the type of a Request, from anyone.
-	Requested func(origin Origin, datagram []byte)
+	// Requested gets each datagram that has the type of a Request, from anyone, and the least time that it has waited in the socket.
+	Requested func(origin Origin, datagram []byte, waited time.Duration)
 	// Stranded gets a tag's datagrams while its route has no To, and always gets those that the ends have sealed for each other.
 	Stranded func(tag Tag, datagrams [][]byte)
 }
