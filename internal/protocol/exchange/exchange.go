@@ -6,6 +6,7 @@
 // between two ends that have UDP never reach it: it only gives the Forwarder their routes.
 //
 //	intake.go     opening requests, and shedding them
+//	pace.go       how many calls are begun in an overload
 //	requests.go   which requests are served
 //	bridge.go     one call, from its ring to the end of its traffic
 //	carrier.go    the link of a machine without UDP

@@ -29,6 +29,7 @@ type intake struct {
 	opening                 bool
 	// size is that of the next batch. It must not depend on how long a batch waits for a busy loop, or a relay would open fewer the more have come.
 	size int
+	pace pace
 }
 
 // resize follows a batch, and the loop's time for it.
@@ -57,9 +58,12 @@ func withNewest(queue []*sealedRequest, r *sealedRequest) []*sealedRequest {
 
 // requested takes datagrams that may be callers' Requests or callees'.
 func (x *Exchange) requested(arrived ...*sealedRequest) {
+	var longest time.Duration
 	for _, r := range arrived {
 		x.sort(r)
+		longest = max(longest, r.waited)
 	}
+	x.intake.pace.note(longest + x.env.Uptime() - x.env.Arrived())
 	x.openSome()
 }
 
@@ -81,7 +85,7 @@ func (x *Exchange) sort(r *sealedRequest) {
 		*queue = withNewest(*queue, r)
 	}
 	// In a flood of junk the caller does better on a link.
-	behind := worth && in.waiting() > in.size || r.waited >= longestUnopened
+	behind := worth && (in.waiting() > in.size || in.pace.backlog >= callsBacklog) || r.waited >= longestUnopened
 	if tag == 0 && behind && r.strays.TokensAt(x.clock()) >= strayBurst/2 {
 		x.sendBy(by, [][]byte{greeting.Receipt(datagram)})
 	}
@@ -102,13 +106,18 @@ func (x *Exchange) openSome() {
 		return
 	}
 	var batch []*sealedRequest
-	for len(batch) < in.size && in.waiting() > 0 {
-		if r := in.next(); x.worthOpening(r) {
-			batch = append(batch, r)
+	for now := x.env.Uptime(); len(batch) < in.size; {
+		r := in.next(now)
+		if r == nil {
+			break
+		}
+		if x.worthOpening(r) {
+			if batch = append(batch, r); !greeting.ShowsTicket(lane.TagOf(r.datagram)) {
+				in.pace.begunAt = now
+			}
 		}
 	}
 	if len(batch) == 0 {
-		*in = intake{size: in.size}
 		return
 	}
 	opener := x.opener
@@ -149,13 +158,20 @@ func openAll(opener *greeting.Opener, batch []*sealedRequest) {
 	group.Wait()
 }
 
-func (in *intake) next() (r *sealedRequest) {
+// next returns nil if none is left that the pace allows.
+func (in *intake) next(now time.Duration) (r *sealedRequest) {
+	stale := func(r *sealedRequest) bool { return now-r.at >= longestUnopened }
+	for _, queue := range []*[]*sealedRequest{&in.calls, &in.repeats} {
+		for len(*queue) > 0 && stale((*queue)[0]) {
+			*queue = (*queue)[1:]
+		}
+	}
 	switch {
 	case len(in.answers) > 0:
 		r, in.answers = in.answers[0], in.answers[1:]
-	case len(in.calls) > 0:
+	case len(in.calls) > 0 && in.pace.allowsCall(now):
 		r, in.calls = in.calls[len(in.calls)-1], in.calls[:len(in.calls)-1]
-	default:
+	case len(in.repeats) > 0 && in.pace.allowsRepeat(now):
 		r, in.repeats = in.repeats[len(in.repeats)-1], in.repeats[:len(in.repeats)-1]
 	}
 	return r
