@@ -45,6 +45,7 @@ type link struct {
 	flights int
 	// trusted is set once a dialled link has brought a frame. Its denials then go first.
 	dialled, trusted bool
+	opening          bool // in the instant of its handshake's end, when a frame would pass the other end's Opened
 	closed           bool // sends nothing more
 	silenced         bool // the handler hears nothing more
 }
@@ -90,6 +91,8 @@ func (l *link) open(other *link) {
 			l.handler.Opened(l)
 		}
 	})
+	l.opening = true
+	l.world.After(0, func() { l.opening = false })
 	l.world.After(l.world.latency()+l.process.node.distanceTo(other.process.node), l.pump)
 }
 
@@ -186,7 +189,7 @@ func (l *link) tellClosed(cause error) {
 
 // pump hands the other end the segments that are due.
 func (l *link) pump() {
-	for l.other != nil && l.stalls%2 == 0 && len(l.outbox) > 0 && l.outbox[0].due <= l.world.now {
+	for l.other != nil && !l.opening && l.stalls%2 == 0 && len(l.outbox) > 0 && l.outbox[0].due <= l.world.now {
 		receiver := l.other.process
 		if !l.world.Reaches(l.process.node, receiver.node) {
 			l.stall()

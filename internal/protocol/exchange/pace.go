@@ -21,5 +21,5 @@ func (p *pace) allowsCall(now time.Duration) bool {
 }
 
 func (p *pace) allowsRepeat(now time.Duration) bool {
-	return p.backlog < repeatsBacklog || now-p.begunAt >= 3*p.backlog
+	return p.backlog < repeatsBacklog || now-p.begunAt >= 5*p.backlog
 }

@@ -74,23 +74,23 @@ func (d *doors) review() {
 	d.forget()
 	d.gather(relays)
 	root := d.head && (d.config.Direct || d.chart.rank < smallDepot || d.reached(d.headSince+detourTime))
-	spares, passesRings := circuit.PerRoot, d.passesRings()
+	links, passesRings := circuit.PerRoot, d.passesRings()
 	if passesRings {
-		spares = math.MaxInt
+		links = math.MaxInt
 	}
 	switch {
 	case relays && (root || d.leads() || d.deputed()):
-		d.linked = d.keepRelays(d.rankedRelays(), spares, spare)
+		d.linked = d.keepRelays(d.rankedRelays(), links, circuit.PerDepot, spare)
 		lower, listed := d.place()
 		d.watchRelays(listed && lower == 0)
 	case passesRings:
-		d.linked = d.keepRelays(d.rankedRelays(), math.MaxInt, quiet) && d.onDuty()
+		d.linked = d.keepRelays(d.rankedRelays(), math.MaxInt, 0, quiet) && d.onDuty()
 	case d.head && !relays:
 		d.linked = d.list != nil
 	case !relays && d.list == nil || !d.onDuty():
 		d.linked = false
 	case relays:
-		d.linked = d.keepRelays(d.rankedRelays(), circuit.PerDepot, quiet)
+		d.linked = d.keepRelays(d.rankedRelays(), circuit.PerDepot, 0, quiet)
 	default:
 		d.linked = len(d.roam(1, quiet, func() { d.pings.seekFar(d.chart.abroad()) })) > 0
 	}

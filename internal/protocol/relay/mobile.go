@@ -228,9 +228,9 @@ func (m *mobility) keepLinks() (served bool) {
 	}
 	// A lost relay is replaced only to make up the fewest, or its whole share of the fleet would dial the others at once.
 	relays := m.rankedRelays()
-	served = m.keepRelays(relays[:min(len(relays), mobileRelays)], mobileRelays, first)
+	served = m.keepRelays(relays[:min(len(relays), mobileRelays)], mobileRelays, len(relays), first)
 	if m.count(func(t *tie) bool { return t.relays && t.wanted && t.live() }) < fewestRelays {
-		served = m.keepRelays(relays, fewestRelays, first)
+		served = m.keepRelays(relays, fewestRelays, len(relays), first)
 	}
 	for _, t := range m.ties {
 		if t.relays && t.wanted && !t.roams {

@@ -21,20 +21,15 @@ func (r *Relay) passesRings() bool {
 }
 
 // keepRelays keeps a link to the first n relays that answer, at any one of the addresses of each. It follows no more than one.
-// It reports whether any relay can ring this node.
-func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
-	maxRest, hasRelay := crowdedHedge, l.count(func(t *tie) bool { return t.relays && t.live() }) > 0
-	switch {
-	case as != quiet && !hasRelay:
-		maxRest = orphanRest // nobody may be able to call the depot meanwhile
-	case as == quiet && hasRelay:
-		maxRest = longRest
-	}
+// A link to any but the first few is quiet, unless it is the only one. It reports whether any relay can ring this node.
+func (l *Links) keepRelays(relays []trust.Relay, n, few int, as use) bool {
+	hasRelay := l.count(func(t *tie) bool { return t.relays && t.live() }) > 0
+	maxRest := restFromRelays(as, hasRelay)
 	// While all its links are silent, one dial at a time shows whether they are lost or the relays slow.
 	inDoubt := !hasRelay && l.count((*tie).held) > 0
 	awaited := func(t *tie) bool { return t.relays && !t.answered && !l.reached(t.overdue()+l.slack) }
 	linked, pending := 0, 0
-	for _, relay := range relays {
+	for rank, relay := range relays {
 		slot := relay.Machine.Slot
 		if l.owner.is(slot) {
 			linked++
@@ -44,20 +39,14 @@ func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 			break
 		}
 		// A worse relay is kept until a better one has answered.
-		i := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.slot == slot && t.health != suspect })
-		if i >= 0 && l.ties[i].held() || i < 0 && (linked+pending >= n || inDoubt && l.count(awaited) > 0) {
+		own := l.tieTo(slot)
+		if own != nil && own.held() || own == nil && (linked+pending >= n || inDoubt && l.count(awaited) > 0) {
 			continue
 		}
-		var list []candidate
-		for _, address := range relay.Places() {
-			list = append(list, candidate{address: address, beat: restingBeat, relays: true, slot: slot})
-		}
-		if i >= 0 && l.ties[i].live() { // any address will do
-			if at := slices.IndexFunc(list, func(c candidate) bool { return c.address == l.ties[i].address }); at >= 0 {
-				list = list[at:]
-			}
-		}
-		if as == followed && linked > 0 {
+		list := placesOf(relay, own)
+		if rank >= few && linked+pending > 0 {
+			as = quiet
+		} else if as == followed && linked > 0 {
 			as = spare
 		}
 		if live, dialling := l.keep(list, 1, as, maxRest); len(live) > 0 {
@@ -67,6 +56,35 @@ func (l *Links) keepRelays(relays []trust.Relay, n int, as use) bool {
 		}
 	}
 	return linked > 0
+}
+
+func restFromRelays(as use, hasRelay bool) time.Duration {
+	switch {
+	case as != quiet && !hasRelay:
+		return orphanRest // nobody may be able to call the depot meanwhile
+	case as == quiet && hasRelay:
+		return longRest
+	}
+	return crowdedHedge
+}
+
+// tieTo returns the oldest link to a relay that needs no successor, or nil.
+func (l *Links) tieTo(relay uint32) *tie {
+	if i := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.slot == relay && t.health != suspect }); i >= 0 {
+		return l.ties[i]
+	}
+	return nil
+}
+
+// placesOf lists a relay's addresses. It begins with that of a live link, since any will do.
+func placesOf(relay trust.Relay, own *tie) (list []candidate) {
+	for _, address := range relay.Places() {
+		if own != nil && own.live() && own.address == address {
+			list = nil
+		}
+		list = append(list, candidate{address: address, beat: restingBeat, relays: true, slot: relay.Machine.Slot})
+	}
+	return list
 }
 
 // watchRelays has one machine of a depot notice soon that its links to the relays have gone. That is its first door, or a head with no parent.

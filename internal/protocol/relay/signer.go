@@ -63,7 +63,7 @@ func (s signer) choose() {
 		}
 		s.dialMore(dials)
 	})
-	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0), math.MaxInt, spare)
+	s.keepRelays(circuit.Ranked(&s.feed.Furthest().Sight, 0), math.MaxInt, math.MaxInt, spare)
 }
 
 // dialMore draws only among machines that may be dialled now, or else a crowd of the others could hide the last one that runs.

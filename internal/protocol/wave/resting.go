@@ -15,10 +15,15 @@ func (w *Pacer) SetMobile(mobile, rests bool) {
 
 // rests reports whether a routine wave passes a peer by. It gets one that changes its own entry, since nobody serves
 // a machine after the block that ends it. Nor may it fall so far behind that it would have to skip blocks.
-// A mobile machine's spare rests at both ends even while the machine is awake, since a relay has thousands.
+// A mobile machine's spare rests even while the machine is awake, since a relay has thousands.
 func (w *Pacer) rests(p *neighbour.Peer) bool {
-	if p.Roams && p.Follower == 0 || w.mobile && p.Spare && p.Chosen && p.Follow == 0 {
+	if p.Roams && p.Follower == 0 {
 		return true
 	}
 	return p.Resting && p.Height+4*blocksPerWave > w.released.Height && *w.rested.Of(p) == w.entryOf(p)
+}
+
+// isOwnSpare reports whether a peer is a mobile machine's spare relay. That hears of its head with each pulse, and with no wave.
+func (w *Pacer) isOwnSpare(p *neighbour.Peer) bool {
+	return w.mobile && p.Spare && p.Chosen && p.Follow == 0
 }

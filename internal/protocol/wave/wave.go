@@ -112,7 +112,7 @@ func (w *Pacer) Announce(from *neighbour.Peer, applied []trust.Applied, haste ti
 		twin.Height = max(twin.Height, w.table.State().Height())
 	}
 	w.late = w.heldUp(applied)
-	w.urgent = w.urgent || haste >= Every || len(applied) == 0 || w.late > Every
+	w.urgent = w.urgent || haste >= Every || len(applied) == 0
 	machine, wait := !w.table.Server, w.quietUntil-w.table.Env.Uptime()-haste
 	if machine {
 		wait = TreeFirst
@@ -150,8 +150,10 @@ func (w *Pacer) release() {
 	}
 	w.previous = w.released.Height
 	w.released, w.quietUntil, w.next = w.table.State().Head(), w.table.Env.Uptime()+Every, nil
-	w.push(func(p *neighbour.Peer) bool { return w.leaves[p] == nil && (w.urgent || !w.rests(p)) })
-	w.releaseToLeaves(w.urgent)
+	w.push(func(p *neighbour.Peer) bool {
+		return w.leaves[p] == nil && !w.isOwnSpare(p) && (w.urgent || !w.rests(p))
+	})
+	w.releaseToLeaves(w.urgent || w.late > Every)
 	w.urgent = false
 	w.Review()
 }

@@ -35,7 +35,7 @@ func TestMoreRelaysTakeLoadOffEachAndGiveNoMachineMoreLinks(t *testing.T) {
 		w := newWAN(t, 7, 0)
 		w.manyHubs(relays)
 		var depots [][]*site
-		w.start("centre", 40, nil) // for the roots' spares to other depots
+		centre := w.start("centre", 40, nil) // for the roots' spares to other depots
 		for i := range 40 {
 			depots = append(depots, w.start(fmt.Sprint("depot-", i), 4, sim.NewNAT(netip.AddrFrom4([4]byte{192, 0, 2, byte(i + 1)}))))
 		}
@@ -45,7 +45,7 @@ func TestMoreRelaysTakeLoadOffEachAndGiveNoMachineMoreLinks(t *testing.T) {
 			return len(slices.DeleteFunc(slices.Clone(others), func(o *site) bool { return !s.m.node.LinkedTo(o.m.node) }))
 		}
 		for _, s := range machines {
-			most.machineLinks = max(most.machineLinks, s.m.Status().Relay.Spares)
+			most.machineLinks = max(most.machineLinks, links(s, slices.Concat(w.relays, centre)))
 		}
 		w.world.Intercept = func(from, to *sim.Node, _ wire.Message) bool {
 			frames[from]++
@@ -184,5 +184,52 @@ func TestARelayWhoseLoopIsLateOpensAsManyRequests(t *testing.T) {
 	made := c.load(3*time.Second, 150, c.anyone)
 	if c.world.Run(inTime); within(time.Second, made) < len(made) {
 		t.Errorf("%d of %d calls took a second at most", within(time.Second, made), len(made))
+	}
+}
+
+func TestAMobileMachineTellsItsSparesOfHeadsOnlyWithItsPulses(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 8, 0)
+	relays, server := w.hubs(3, "york"), w.leaf("centre", "public")
+	spares := nodesOf(relays[1:]...)
+	van, york := w.driver(4)
+	w.stream(van, server, 3*time.Second)
+	marks, pulses := 0, 0
+	w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if from == van.m.node && slices.Contains(spares, to) {
+			switch m.(type) {
+			case *wire.Have:
+				marks++
+			case *wire.Pulse:
+				pulses++
+			}
+		}
+		return true
+	}
+	for range 8 { // the blocks are late, as those of a turn are
+		relays[0].m.node.Block(3 * time.Second)
+		w.commit()
+		w.stream(van, server, 4*time.Second)
+	}
+	if marks > pulses || pulses == 0 || van.m.State().Height()+1 < york[0].m.State().Height() {
+		t.Errorf("it sent %d marks with %d pulses", marks, pulses)
+	}
+}
+
+func TestARootTellsOnlyItsFirstThreeRelaysOfHeads(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 9, 0)
+	later, root := nodesOf(w.hubs(circuit.PerRoot, "york")[circuit.PerDepot:]...), w.hidden("york", 4)[0]
+	w.keepFresh(20 * time.Second)
+	marks := map[*sim.Node]bool{}
+	w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+		if _, is := m.(*wire.Have); is && from == root.m.node && slices.Contains(later, to) {
+			marks[to] = true
+		}
+		return true
+	}
+	// Two may be its spares to other depots.
+	if w.keepFresh(20 * time.Second); len(marks) > 2 || root.m.Status().Relay.Relays != circuit.PerRoot {
+		t.Errorf("it told %d later relays, and has links to %d", len(marks), root.m.Status().Relay.Relays)
 	}
 }
