@@ -16,7 +16,7 @@ const (
 	comebackTurn = 20 * time.Second
 	// The machines of a depot that were revoked together act once in crowdPause between them, or they would fill a thin uplink.
 	// Each still dials within crowdStart, and asks about every crowdAsks. Only the turns have no such limit, since each is a handshake.
-	crowdPause, crowdStart, crowdAsks = 250 * time.Millisecond, 45 * time.Second, 12 * time.Second
+	crowdPause, crowdStart, crowdAsks = 250 * time.Millisecond, 75 * time.Second, 12 * time.Second
 )
 
 // A comeback is how a revoked machine returns once approvers have reinstated it:
