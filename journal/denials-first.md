@@ -37,7 +37,10 @@ The flood, with the builds run in turn at a load of about 320. The later build a
 | e255270e | 14,443 | 59,343 | 87,032 | 70,325 | 453 | 187 |
 | After | 1,429 | 10,904 | 29,721 | none | 152 | 124 |
 
-The other runs of the flood, in order: with the lanes and the first form of the shouts, 69,599 ms for the last head, which broke P2, and then 27,361; without the shouts, 54,886; with them, 20,546.
+The other runs of the flood, in order: with the lanes alone and twice the machines, P2 broke 139,925 times; with the lanes and the first form of the shouts, 69,599 ms for the last head, which broke P2, and then 27,361; without the shouts, 54,886; with them, 20,546.
+
+On separate hosts, `firm-flood` with 8,000 running machines on 64 cores kept P2 in one run. `enforced_ms` was 244 at the median, 2,818 at p99 and 6,742 at most, and 114 of 15,612 checks of calls were late.
+The cores were full once the denials carried approvals, and signatures took 39% of the time.
 
 **Why sealing fell behind in the flood.** Once their budgets are spent, the signers' revocations need approvals. Their mail then came to 1.7 MB a second, which the replicas
 passed on as 10.7 MB: half a megabyte for each revocation, and thirty times their blocks. That it explains the whole lag at full size is inferred.

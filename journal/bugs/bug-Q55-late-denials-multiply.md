@@ -6,6 +6,6 @@
 
 **Cause:** A host had one queue. Doors' shouts had no budget, and their denials were checked one by one and sent up the tree. Handhelds sent each denial to any relay that was late.
 
-**Fix:** [Denials go first, and late copies cause no more](../denials-first.md). In a scaled-down flood P2 holds, but calls are still late.
+**Fix:** [Denials go first, and late copies cause no more](../denials-first.md). With 8,000 machines P2 holds, but calls are still late.
 
 **Test:** `TestDenialsGoFirstAndCallsLast`, `TestAMobileMachineSendsNoDenialToARelayThatIsLate`, `TestAnOrphanMissesNoneOfARunOfDenialsAndShoutsStayFew`.
