@@ -80,7 +80,10 @@ func (d *doors) review() {
 	}
 	switch {
 	case relays && (root || d.leads() || d.deputed()):
-		d.linked = d.keepRelays(d.rankedRelays(), links, circuit.PerDepot, spare)
+		ranked := d.rankedRelays()
+		if d.linked = d.keepRelays(ranked, links, circuit.PerDepot, spare); !passesRings {
+			d.keepStrays(ranked)
+		}
 		lower, listed := d.place()
 		d.watchRelays(listed && lower == 0)
 	case passesRings:
@@ -100,6 +103,7 @@ func (d *doors) review() {
 	d.gather(relays)
 	d.reportUp()
 	d.tellChildren()
+	d.tellOnward()
 }
 
 func newDoors(r *Relay) doors {

@@ -233,7 +233,7 @@ func (l *Links) dialFar(slot uint32) {
 
 func (l *Links) find(address string) *tie {
 	if i := slices.IndexFunc(l.ties, func(t *tie) bool {
-		return t.address == address && t.health != suspect && (t.question == nil || t.trialEnd == 0)
+		return t.address == address && t.health < suspect && (t.question == nil || t.trialEnd == 0)
 	}); i >= 0 {
 		return l.ties[i]
 	}

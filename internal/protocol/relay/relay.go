@@ -14,6 +14,7 @@
 //	broadcast.go          datagrams that carry a denial past the dead
 //	doors.go, served.go   the machines through which a depot hears the outside, and the other end of their links
 //	relays.go, rings.go   links to the named relays, and a ring's way to the callee
+//	onward.go             the links that more than six relays need
 //	mobile.go, mates.go   a machine that is away from its depot's site
 //	bearings.go           the relays' end of its links
 //	crowd.go              many machines of a depot that are denied at once
@@ -99,6 +100,7 @@ type Relay struct {
 	crowd      crowd
 	mobility   mobility
 	guests     guests
+	onward     onward
 	survey     *survey // nil unless it has just started or woken
 
 	// served are the links that doors of other depots keep to this machine.
@@ -450,6 +452,9 @@ func (r *Relay) received(from *tie, message wire.Message) {
 		r.echoed(from)
 	case *wire.Bearings:
 		r.mobility.heard(from, m)
+	case *wire.Onward:
+		from.onward = m
+		r.repairIn(0)
 	case *wire.Doors:
 		r.doors.heard(from, m)
 	case *wire.Depute:

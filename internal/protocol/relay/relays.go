@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -12,13 +13,6 @@ import (
 // A depot behind NAT can be called only while it has one.
 
 func (r *Relay) rankedRelays() []trust.Relay { return circuit.Ranked(r.feed.Sight(), r.depot) }
-
-// passesRings reports whether the machine is one of more relays than a root links to. Each then keeps a link to every other,
-// on which it gets the rings for its depots.
-func (r *Relay) passesRings() bool {
-	_, named := circuit.Named(r.feed.Sight(), r.config.Slot)
-	return named && len(r.feed.Sight().Settings().Relays) > circuit.PerRoot
-}
 
 // keepRelays keeps a link to the first n relays that answer, at any one of the addresses of each. It follows no more than one.
 // A link to any but the first few is quiet, unless it is the only one. It reports whether any relay can ring this node.
@@ -70,7 +64,7 @@ func restFromRelays(as use, hasRelay bool) time.Duration {
 
 // tieTo returns the oldest link to a relay that needs no successor, or nil.
 func (l *Links) tieTo(relay uint32) *tie {
-	if i := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.slot == relay && t.health != suspect }); i >= 0 {
+	if i := slices.IndexFunc(l.ties, func(t *tie) bool { return t.relays && t.slot == relay && t.health < suspect }); i >= 0 {
 		return l.ties[i]
 	}
 	return nil
@@ -145,11 +139,25 @@ func (t *tie) toRelay() bool { return t.relays && t.answered && t.below == 0 }
 func (t *tie) held() bool { return t.toRelay() && !t.live() }
 
 // seemsLost reports whether a link has failed its test, or has been silent for long. A node's links to the relays end
-// together, so a word on another that is as old shows that this relay is only slow, or is down.
+// together, so a word on another that is as old shows that this relay is only slow, or has gone.
 func (t *tie) seemsLost() bool {
 	l, asked := t.links, max(t.pingedAt, t.heard())
 	wayStands := l.count(func(other *tie) bool {
 		return other.relays && other.answered && other.since < asked && other.heard() > asked
 	}) > 0
 	return t.testedAt > t.heard() && !wayStands && l.reached(t.testDue()) || t.health == late && l.reached(t.deadline()+longRest)
+}
+
+// knock follows a relay's lateness. The kernel of one that is only slow takes the connection, and one that has moved or is off needs a successor.
+func (t *tie) knock() {
+	address, heard := t.address, t.heard()
+	if _, err := netip.ParseAddrPort(address); err != nil { // a name may have moved with the relay
+		address = t.link.Remote().String()
+	}
+	t.links.env.Knock(address, func(listening bool) {
+		if !listening && t.health == late && t.heard() <= heard+time.Millisecond {
+			t.health = gone
+			t.links.repairIn(0)
+		}
+	})
 }

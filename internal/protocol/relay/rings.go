@@ -93,6 +93,7 @@ func (r *Relay) Serves(link node.Link) bool {
 		return false
 	}
 	r.unserve(link) // it is no longer a quiet one
+	r.showOnward(link)
 	untold := func(t *tie) bool { return t.below > 0 && t.answered && !t.reported.Parent }
 	detour := func(t *tie) bool { return t.far && t.use == followed }
 	_, toldOfDoors := r.doors.told[link]

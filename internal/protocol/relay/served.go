@@ -40,6 +40,7 @@ func (r *Relay) serveDoor(link node.Link) bool {
 			r.Closed(old)
 		}
 		r.served, r.servedTo[link.Peer()] = append(r.served, link), link
+		r.showOnward(link)
 	}
 	node.Send(link, &wire.Door{})
 	return true

@@ -34,6 +34,8 @@ const (
 	late
 	// suspect is for a silent link to a relay whose successor is wanted. The first of the two to speak is kept.
 	suspect
+	// gone is suspect for a link at whose address nothing listens.
+	gone
 )
 
 // A tie is a link that this node dialled.
@@ -66,6 +68,8 @@ type tie struct {
 	doors      *wire.Doors
 	doorsBelow doorReport
 	reported   wire.RingReport
+	// onward is a relay's last word of the rings that reach it.
+	onward *wire.Onward
 	// deputed is set by a parent of 0.9.1, and neverQuiet for any other machine of 0.9.1.
 	deputed, neverQuiet bool
 	// roams marks a link to a relay that carries the machine's pulses.
@@ -128,7 +132,7 @@ func (t *tie) quietLimit() time.Duration {
 func (t *tie) heard() time.Duration { return t.links.env.Uptime() - t.link.Silence() }
 
 func (t *tie) live() bool {
-	return t.answered && t.health != suspect && t.links.env.Uptime() < t.deadline()
+	return t.answered && t.health < suspect && t.links.env.Uptime() < t.deadline()
 }
 
 // watch asks a quiet spare for a sign of life, and closes a link that has stayed dead.
@@ -141,15 +145,9 @@ func (t *tie) watch() {
 		t.neverQuiet, t.hedge = true, 2*t.hedge // it has skipped the message
 		t.put(spare, false)
 	}
-	was, limit := t.health, answerTime
-	if t.health = prompt; t.answered && l.reached(t.expected()) {
-		t.health = late
-	}
-	if t.health == late && was == prompt && (t.replica() || t.relays) {
-		l.testRelays()
-	}
-	if t.toRelay() && t.seemsLost() {
-		t.health = suspect
+	limit := answerTime
+	if t.health != gone {
+		t.diagnose()
 	}
 	if t.held() {
 		if limit = 2 * longRest; t.use == followed {
@@ -160,6 +158,22 @@ func (t *tie) watch() {
 		t.close()
 	} else if deadline := t.deadline(); l.reached(deadline) && l.reached(deadline+limit) && !l.feed.Flowing(t.link) {
 		t.fail()
+	}
+}
+
+func (t *tie) diagnose() {
+	l, was := t.links, t.health
+	if t.health = prompt; t.answered && l.reached(t.expected()) {
+		t.health = late
+	}
+	turned := t.health == late && was == prompt
+	if turned && (t.replica() || t.relays) {
+		l.testRelays()
+	}
+	if t.toRelay() && t.seemsLost() {
+		t.health = suspect
+	} else if t.toRelay() && turned {
+		t.knock()
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	kindSignedRing
 )
 
-const kindRingTaken Kind = 113
+const kindRingTaken, kindOnward Kind = 113, 114
 
 // MaxDoors is how many doors a depot wants.
 const MaxDoors = 8
@@ -24,6 +24,7 @@ func init() {
 	define[Doors](64)
 	define[SignedRing](1 << 10)
 	define[RingTaken](8)
+	define[Onward](512)
 }
 
 // Door is the message of a link that a door keeps to the outside, and that carries no heads. The door sends an
@@ -91,6 +92,15 @@ func (*RingTaken) Code(*codec.Coder) {}
 
 // Kind implements Message.
 func (*RingTaken) Kind() Kind { return kindRingTaken }
+
+// Onward says that the sender is a relay that passes rings on, and names the other such relays whose rings reach it.
+type Onward struct{ From []uint32 }
+
+// Code implements codec.Value.
+func (m *Onward) Code(c *codec.Coder) { codec.ListOf(c, &m.From, trust.MaxRelays, codec.Uint[uint32]) }
+
+// Kind implements Message.
+func (*Onward) Kind() Kind { return kindOnward }
 
 // RingTag returns the bytes that come before a SignedRing in a datagram.
 func RingTag(network trust.Hash) [4]byte { return [4]byte(network[20:]) }

@@ -76,7 +76,7 @@ func TestMoreRelaysTakeLoadOffEachAndGiveNoMachineMoreLinks(t *testing.T) {
 	}
 }
 
-// In the second case the callee's depot reaches none of its first relays, to which the caller's relay passes the ring.
+// In the second case the callee's depot reaches none of its first relays, and so links to the others.
 func TestASiteThatReachesOnlyADepotsLastRelayCallsIt(t *testing.T) {
 	t.Parallel()
 	for _, blocked := range []int{0, 9, 17} {
@@ -231,5 +231,45 @@ func TestARootTellsOnlyItsFirstThreeRelaysOfHeads(t *testing.T) {
 	// Two may be its spares to other depots.
 	if w.keepFresh(20 * time.Second); len(marks) > 2 || root.m.Status().Relay.Relays != circuit.PerRoot {
 		t.Errorf("it told %d later relays, and has links to %d", len(marks), root.m.Status().Relay.Relays)
+	}
+}
+
+func TestARootLinksToARelayThatCannotPassItsRingsOn(t *testing.T) {
+	t.Parallel()
+	for _, why := range []string{"the others cannot dial it", "it is of 0.10.0"} {
+		t.Run(why, func(t *testing.T) {
+			w := newWAN(t, 10, 0)
+			w.relays = w.depot("hub", 10, nil)
+			w.name(w.relays...)
+			relays, shop, york := w.relaysOf("york"), w.leaf("shop", "easy"), w.hidden("york", 4)
+			last := relays[9]
+			w.world.Partition(nodesOf(shop), nodesOf(relays[:9]...))
+			if why == "it is of 0.10.0" {
+				w.world.Intercept = func(from, to *sim.Node, m wire.Message) bool {
+					_, onward := m.(*wire.Onward)
+					_, ring := m.(wire.Ringer)
+					return from != last.m.node || !onward && (!ring || !slices.Contains(nodesOf(relays...), to))
+				}
+				last.m.node.Restart()
+			} else {
+				w.world.Partition(nodesOf(last), nodesOf(relays[:9]...))
+			}
+			w.keepFresh(2 * time.Minute)
+			if gap := w.stream(shop, york[3], 20*time.Second); gap > 10*time.Second {
+				t.Errorf("no reply for %v", gap)
+			}
+		})
+	}
+}
+
+func TestALinkToARelayThatHasLostPowerIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
+	w := newWAN(t, 6, 0)
+	relays, york := w.hubs(3, "york"), w.hidden("york", 4)
+	w.keepFresh(20 * time.Second)
+	dials := w.relayDials(york[:1])
+	relays[0].m.node.PowerOff()
+	if w.keepFresh(15 * time.Second); *dials == 0 {
+		t.Error("it has dialled no successor")
 	}
 }
