@@ -21,6 +21,8 @@ const (
 	// for fillYields round trips, and for fillYieldLimit at most.
 	fillYields     = 20
 	fillYieldLimit = 2 * time.Second
+	// The entries that shortJump blocks change are the bytes of about ten pages. Waiting would only have the machine fetch more pages than that.
+	shortJump = 4 * maxReplay
 	// A look at what is needed passes over every peer, so they are seekGap apart, and more where there are many.
 	seekGap, seekGapPerSlot, seekGapPerPeer = 5 * time.Millisecond, 10 * time.Microsecond, 5 * time.Microsecond
 	// pageBlocks small blocks are about as many bytes as a page with its checkpoint.
@@ -315,7 +317,7 @@ func (sc *scout) askForNeeds(p *peer, renews bool) {
 	if p.Claim() > sight.Height() {
 		wanted = append(wanted, slots...)
 	}
-	if sc.fillAt == 0 && p.Ahead > 0 && sc.leaps(p.Claim()) {
+	if own := sc.State().Height(); sc.fillAt == 0 && p.Ahead > 0 && (own == 0 || p.Claim() > own+shortJump) {
 		sc.fillAt = sc.env.Uptime() + fillYieldLimit
 	}
 	sc.askFor(p, wanted)

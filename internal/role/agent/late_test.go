@@ -140,3 +140,15 @@ func TestAMachineOnAFullLineIsHandedItsPageOnlyIfNoBlocksCome(t *testing.T) {
 	f.world.Run(5 * time.Second)
 	must(f.reach(caller, late.Status().Address))
 }
+
+func TestAMachineThatHasMissedAFewHundredBlocksFetchesItsRosterBesideItsFirstPages(t *testing.T) {
+	f := newWideFleet(t, 1, 4, 5)
+	m := f.machines[3]
+	m.node.PowerOff()
+	f.leap()
+	f.awaitHead(f.machines[:3]...)
+	m.node.Distance = 50 * time.Millisecond
+	m.node.Restart()
+	f.await(5*time.Second, "the checkpoint", m.knowsHead)
+	f.await(500*time.Millisecond, "the roster", m.whole)
+}
