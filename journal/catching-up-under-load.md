@@ -55,6 +55,11 @@ Machines must check every signature, so only the seals and the roster's hashes a
 
 A suspension still copies a shelf of 114 kB and rebuilds its index, which was about 3% of the machines' time in `firm-shift`.
 
+## Streams that all lose their race
+
+`TestOutcomeOfAFaultInMidDownload` with a frozen root takes 15 to 16 s, and in some runs 21 s. Commits that have nothing to do with downloads move a seed from one to the other.
+In the slow run that was traced, four children of the frozen root began streams within 2.3 s. `Offer.race` stops a stream that is not twice as quick as the others, so all four stopped. The line then stood idle for 3.2 s, until the other root began. **That is not fixed.**
+
 ## Wrong guesses
 
 - **That only an echo asks for a front with no pages.** Answering those with nothing saved a relay's bytes. Signers and replicas ask in the same way for proof of a later head, so restored servers could seal a rival block.
