@@ -4,7 +4,21 @@
 
 0.10.0 served 1,783 new callers a second on four cores, and needed 18 to 73 s for a restart with 20,000. The targets were 4,000 a second, nine tenths of that under three times the load, and 5 s.
 
-RESULTS
+## Results
+
+**The rate and the restart still miss their targets, and there is no figure from a quiet host.** One comparison on a separate 32-core VM ran three loads side by side, with more steps for the new version. Each of its three runs passed a limit of 100 s and printed nothing. The extra steps are the likely cause, but that was not shown.
+0.10.0 served 1,138 to 1,599 callers a second there, and restarted in 14.5 to 17.5 s, with much stolen time.
+
+These are from a VM with a load average of 100 to 340 on 32 cores, where the server got about half of its cores.
+
+| `rush`, three cores, 8,000 callers at 4,500 a second, in turn | 0.10.0 | Now |
+|---|---|---|
+| Served a second | 991; 1,190; 1,015 | 1,013; 1,351; 1,090 |
+| Processor time for each, in µs | 1,611; 1,574; 1,943 | 1,615; 1,461; 1,848 |
+
+Both had today's callers, with their longer pause after "busy". That gain is within the noise. At 1.5 ms a caller, four full cores would serve 2,700 a second, and restart in about 8 s. The restart with 20,000 callers took 11.2 and 13.1 s here, with at most one repeated contact.
+
+What did change is overload. In two runs of `overload` with two cores, six revocations were enforced in 13 to 53 ms, and each was on disk when asked after 200 ms. Five seconds after the load, all of 750 new callers were served, at a p99 of 29 and 605 ms.
 
 ## Where the time goes
 
