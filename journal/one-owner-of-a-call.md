@@ -21,7 +21,7 @@ So neither half of the link can go in this release. What could go was its use be
 
 ## The design
 
-- **A Call lives as long as its want.** No word ends it. It keeps the callee's latest word, which lapses after 4 s, and the way on which that came. The want dials only that way, and only for `Declined` or `Unjudged`.
+- **A Call lives as long as its want.** No word ends it. It keeps the callee's latest word, which lapses after 4 s, and the way on which that came. For `Declined` or `Unjudged` the want dials that way, and the other kind of way if that fails.
 - **The end that is behind decides whether a link would help.** It says "busy" while it waits. After a second it asks the owner of its uplink for a permit, which is refused while that fetches heads. It asks for none while its own processor is what is late. Only with the permit does it say "behind". A long download needs none, since a page is quicker.
 - **A link only clears the way.** The dialler sends `Consult` before its Hello. The two even out heads or give a reason, and the Call then makes the peers. Older agents skip the message, and show by their Hello's port that they have made a peer.
 - **A late Confirm** starts a new handshake, at doubling intervals.
@@ -36,7 +36,7 @@ These are simulations, each with a test. The host was too crowded for the lab to
 
 | Change | Before | After |
 |---|---|---|
-| No link for a relay's refusal, or for late Confirms | a dial and a circuit every 1 to 3 s | none |
+| No circuit for a relay's refusal, or for late Confirms | a dial and a circuit every 1 to 3 s | a direct dial after 3 s, and then at doubling intervals |
 | No link while the depot refuses a permit | a link after 1.5 s | none |
 | A relay that expects an answer has the Call to itself for 400 ms | the second relay is asked at 200 ms, and two more at 400 | one, for a callee that is 300 ms late |
 | A depot that has answered directly is called directly first | 4 of 4 calls to a private data centre asked a relay | 1 of 4 |
@@ -55,11 +55,12 @@ The three tests of DL4 serve 26.1, 22.2 and 47.6 calls a second at three times t
 - **The gate can pass a credential and still not add it,** if it lacks the pages to move its head. Links had hidden that, and a call to a newcomer waited 10 s for a download. `Gate.Try` now comes before the Confirm and on the link.
 - **Giving any ringing relay a whole second.** Only a second relay makes up for a lost Answer, which took 1.8 s, and a callee finds that it has no UDP by counting rings.
 - **Slowing all requests after one Receipt.** At full size, calls to handhelds with two frozen relays reached the third after 5 s. Only the relay that sent the Receipt now holds up the next: 5.25 s became under 3 in the simulation.
+- **No link at all after silence or lost Confirms.** That parted pairs whose firewalls pass TCP and WireGuard, and not the call. See [the lock-outs](bugs/bug-switchboard-1-no-last-resort-for-a-call.md). A direct dial costs the relays nothing, and a callee that says it is busy gets none.
 - **Copies beside a direct link's handshake** kept an unbounded queue full for good.
 
 ## What was not done
 
 - **A refusal by the callee still opens a link,** for its reason. A Decline has a fixed length that older callers check, and any member could forge it. The link is also how a void denial is released.
-- **Two new agents still make peers on a direct link** while the lock is off, or if neither the callee nor a relay has answered for 3 s. Carrying the same datagrams on that link would add code and a round trip, and delete nothing while older agents are supported.
-- **The code is no shorter.** The `Keep` call and most of the detour went, and the permit and `Consult` came. `oldcontact.go` and `circuit/oldpaths.go` hold what goes with the older agents, but for those two cases. Circuits stay for the link itself, for comparisons and for `ping`.
+- **Two new agents still make peers on a direct link** while the lock is off, or as a last resort. Carrying the same datagrams on that link would add code and a round trip, and delete nothing while older agents are supported.
+- **The code is about 220 lines longer.** The `Keep` call and most of the detour went, and the permit and `Consult` came. `oldcontact.go` and `circuit/oldpaths.go` hold what goes with the older agents, but for those two cases. Circuits stay for the link itself, for comparisons and for `ping`.
 - A pair that meets on a circuit, which now takes an agent or relay of 0.9.1, stays on TLS until its next contact.

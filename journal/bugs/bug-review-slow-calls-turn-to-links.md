@@ -6,6 +6,6 @@
 
 **Cause:** one relay's refusal, two late Confirms or an end that was behind set `Call.referred`. That stopped the Call for good, and began dials on every path.
 
-**Fix:** a Call goes on until it is met, and a link is opened only for a refusal by either end, or for an end whose depot is fetching nothing. See [one owner of a call](../one-owner-of-a-call.md).
+**Fix:** a Call goes on until it is met, and a link is opened only for a refusal by either end, for an end whose depot is fetching nothing, or directly as a last resort. See [one owner of a call](../one-owner-of-a-call.md).
 
-**Tests:** `TestNoWordOfTheCalleesIsFinal`, `TestAnEndThatIsBehindOpensNoLinkWhileItsDepotGrantsNoPermit`, `TestCallsToADepotThatIsOffOpenNoLink`, `TestConfirmsThatGetNoReplyOpenNoLinkAndThinOut`, `TestALinkLetsNobodyInWhileRelaysAnswer`.
+**Tests:** `TestNoWordOfTheCalleesIsFinal`, `TestAnEndThatIsBehindOpensNoLinkWhileItsDepotGrantsNoPermit`, `TestCallsToADepotThatIsOffDialNoRelayAndThinOut`, `TestConfirmsThatGetNoReplyOpenNoCircuitAndThinOut`, `TestALinkLetsNobodyInWhileRelaysAnswer`.

@@ -39,7 +39,7 @@ type Callee struct {
 	Sought bool
 	// Claim, if set, is called when an answer has passed the gate. It reports false if another contact has got so far that this one would only undo its work.
 	Claim func(roundTrip time.Duration) bool
-	// Hurry, if set, is called when the Call comes to have a reason for a link.
+	// Hurry, if set, is called when the Call may have come to have a reason for a link.
 	Hurry func()
 	// Done is called once both ends have let the other in. Until then the Call goes on, unless it is cancelled.
 	Done func(*Session)
@@ -78,8 +78,8 @@ type Call struct {
 	began, sentAt, wait, deadline time.Duration
 	timer                         node.Timer
 	word                          word
-	// confirms counts the handshakes that have got that far.
-	confirms int
+	// confirms counts the handshakes that have got that far, and lost those that got no reply since the callee last declined.
+	confirms, lost int
 }
 
 // Call begins a contact. It returns nil if this machine or the roster allows none.
@@ -142,6 +142,19 @@ func (c *Call) Lead() time.Duration {
 // ReachesRelay reports whether some relay has replied. Silence is then the callee's, and says nothing of this machine's datagrams.
 func (c *Call) ReachesRelay() bool {
 	return c != nil && slices.ContainsFunc(c.route.asked, func(a *asked) bool { return a.arrived })
+}
+
+// Unrung reports whether some relay has said that it cannot join the call.
+func (c *Call) Unrung() bool {
+	return c != nil && slices.ContainsFunc(c.route.asked, func(a *asked) bool { return a.refused })
+}
+
+// LostConfirms counts the Confirms that have had no reply from a callee which answers, and does not say that it is busy.
+func (c *Call) LostConfirms() int {
+	if c == nil {
+		return 0
+	}
+	return c.lost
 }
 
 // Alone reports whether nothing at all has answered the Call, not even a relay, although a link to one has had its time.
@@ -221,7 +234,10 @@ func (c *Call) resend() {
 	m, now := c.m, c.m.Uptime()
 	late := now >= c.deadline
 	if late && c.state == confirming {
-		c.begin()
+		c.lost++
+		if c.begin(); c.callee.Hurry != nil {
+			c.callee.Hurry()
+		}
 		return
 	}
 	if late || c.state == confirming || m.mayResend() {

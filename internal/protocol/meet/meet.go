@@ -107,9 +107,10 @@ type Meetings struct {
 	// reviewing says that a review of the waiting contacts is posted.
 	reviewing bool
 
-	// serving has the relays that the last Review found.
-	serving []trust.Relay
-	udp     udpRecord
+	// serving has the relays of the head that was last reviewed.
+	reviewed *trust.Sight
+	serving  []trust.Relay
+	udp      udpRecord
 	// links are by the relay's slot, and carried brings them the tunnel's traffic.
 	links   map[uint32]*relayLink
 	carried circuit.Queue
@@ -210,6 +211,10 @@ func (m *Meetings) Review() {
 			m.reviewHeld()
 		})
 	}
+	if m.reviewed == m.cfg.Head() {
+		return
+	}
+	m.reviewed = m.cfg.Head()
 	serving := slices.DeleteFunc(slices.Clone(m.cfg.Head().Settings().Relays), func(r trust.Relay) bool {
 		_, serves := circuit.Named(m.cfg.Head(), r.Machine.Slot)
 		return !serves

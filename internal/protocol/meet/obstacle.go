@@ -87,7 +87,7 @@ func (c *Call) hear(w word) {
 // A callee that is busy or behind answers unasked, so further copies only make up for a loss.
 func (c *Call) declined(reason greeting.Reason, w word) {
 	m := c.m
-	m.resentUntil -= resentLife
+	c.lost, m.resentUntil = 0, m.resentUntil-resentLife
 	c.route.trip, c.wait = cmp.Or(c.route.trip, m.Uptime()-c.sentAt), max(c.wait, 2*resendAfter)
 	wait := c.wait
 	switch w.obstacle = Slowness; {

@@ -76,7 +76,7 @@ func TestALinkLetsNobodyInWhileRelaysAnswer(t *testing.T) {
 	}
 }
 
-func TestConfirmsThatGetNoReplyOpenNoLinkAndThinOut(t *testing.T) {
+func TestConfirmsThatGetNoReplyOpenNoCircuitAndThinOut(t *testing.T) {
 	w := newWAN(t, 9, 2)
 	a, b := w.inner("leeds", "random"), w.inner("york", "random")
 	handshakes := map[greeting.ID]bool{}
@@ -103,19 +103,24 @@ func (w *wan) dropConfirmsOnLinks() {
 	}
 }
 
-func TestCallsToADepotThatIsOffOpenNoLink(t *testing.T) {
+func TestCallsToADepotThatIsOffDialNoRelayAndThinOut(t *testing.T) {
 	w := newWAN(t, 10, 3)
 	a, york := w.inner("leeds", "easy"), w.hidden("york", 6)
 	for _, s := range york {
 		s.m.node.Crash()
 	}
 	w.keepFresh(10 * time.Second)
+	dials := map[string]int{}
 	w.world.Dialled = func(from *sim.Node, to string) {
-		if from == a.m.node && to != w.replica.Address().String() {
-			t.Errorf("the caller dialled %s", to)
+		callee := slices.ContainsFunc(york, func(s *site) bool { return s.credential().Address.String() == to })
+		if from != a.m.node || to == w.replica.Address().String() {
+			return
+		}
+		if dials[to]++; !callee || dials[to] > 3 {
+			t.Errorf("the caller dialled %s %d times", to, dials[to])
 		}
 	}
-	for range 10 {
+	for range 20 {
 		for _, s := range york {
 			a.sendPacket(s)
 		}

@@ -55,7 +55,18 @@ func (w *want) callFirst() {
 	w.call = a.meetings.Call(meet.Callee{Slot: w.slot, Addresses: w.undialled, LinksOnly: a.needsTLS(w.slot), Filtered: a.filtered(w.slot), Sought: lacksPage, Claim: w.claim, Hurry: w.plan, Done: a.met})
 }
 
-// lacksRelays reports whether the call has long gone on without a live relay. Nothing can then ring a callee whose firewall drops Calls, so a direct link is the last resort.
+// lastResort reports whether a firewall may be dropping the call's datagrams, so that only a link can make the two peers.
+// A callee that is merely slow says so, or else a relay is still ringing it, and then has until the call is nearly late.
+func (w *want) lastResort() bool {
+	a, age := w.agent, w.agent.env.Uptime()-w.began
+	if lost := w.call.LostConfirms(); lost > 1 || lost > 0 && !a.head.Settings().OldAgentsEnded {
+		return true
+	}
+	obstacle, _ := w.call.Obstacle()
+	return w.call != nil && obstacle == meet.Silence && (w.lacksRelays() || (w.call.Unrung() || a.lockOff) && age >= 2*searchAfter || age >= wantLimit-time.Second)
+}
+
+// lacksRelays reports whether the call has long gone on without a live relay.
 // A shorter silence shows nothing, since the machine's other calls may have used up its copies.
 func (w *want) lacksRelays() bool {
 	return (len(w.agent.head.Settings().Relays) == 0 || w.call.Alone()) && w.agent.env.Uptime()-w.began >= 2*searchAfter
@@ -79,7 +90,7 @@ func (w *want) hangUpDials() bool {
 		return false
 	}
 	for _, address := range addresses {
-		if c := w.contacts[address]; !c.greeted {
+		if c := w.contacts[address]; !c.greeted && w.call.LostConfirms() == 0 {
 			c.close(errUnconfirmed)
 		}
 	}

@@ -14,8 +14,7 @@ import (
 )
 
 // This file makes peers on links and circuits. Agents of 0.9.1 and 0.10.0 do so whenever a call is late or declined, and one of 0.9.1 has no other way without UDP.
-// Two newer agents do so only where datagrams cannot: on a direct link if the lock is off, or if neither the callee nor any relay has
-// answered a call, and on a circuit if the relays may run 0.9.1 and none has answered.
+// Two newer agents do so only where datagrams cannot: on a direct link if the lock is off or as a last resort, and on a circuit if the relays may run 0.9.1.
 
 // relaysFirst is how many rounds of dials go only through relays, when the direct path has been seen to carry no datagrams.
 const relaysFirst = 3
@@ -27,9 +26,9 @@ func (c *contact) makesPeers() bool {
 	obstacle, _ := w.call.Obstacle()
 	unanswered := w.call != nil && obstacle == meet.Silence && !w.call.ReachesRelay()
 	if c.relayed {
-		return !calls || w.needsCircuit() || unanswered && !a.head.Settings().OldAgentsEnded
+		return !calls || w.needsCircuit() || (unanswered || w.call.LostConfirms() > 0) && !a.head.Settings().OldAgentsEnded
 	}
-	return !calls || unanswered || a.lockOff
+	return !calls || unanswered || w.lastResort() || a.lockOff
 }
 
 // needsCircuit reports whether the callee has ignored the wish that both ends reach the relay on links, as an agent of 0.9.1 does.
@@ -90,19 +89,25 @@ type detour struct {
 
 // dialCircuit dials through one more relay in each round of blind dials. It reports whether that round is to dial directly too.
 func (w *want) dialCircuit() (direct bool) {
-	a, d := w.agent, &w.detour
-	if !w.blind() || w.doubting || a.ready() != nil || slices.ContainsFunc(slices.Collect(maps.Values(w.contacts)), (*contact).reachedMachine) {
+	if !w.blind() || w.doubting || w.agent.ready() != nil || slices.ContainsFunc(slices.Collect(maps.Values(w.contacts)), (*contact).reachedMachine) {
 		return true
 	}
+	dialled := w.dialNextRelay()
+	return !dialled || w.detour.tried > relaysFirst || !w.lacksDirectUDP()
+}
+
+// dialNextRelay reports false if there is none.
+func (w *want) dialNextRelay() bool {
+	d := &w.detour
 	if len(d.untried) == 0 {
-		d.untried = a.circuits.Toward(w.slot)
+		d.untried = w.agent.circuits.Toward(w.slot)
 	}
 	if len(d.untried) == 0 {
-		return true
+		return false
 	}
 	w.dialOnce(circuit.Address(d.untried[0].Machine.Slot, w.slot))
 	d.untried, d.tried = d.untried[1:], d.tried+1
-	return d.tried > relaysFirst || !w.lacksDirectUDP()
+	return true
 }
 
 // lacksDirectUDP reports whether the direct path seems to carry no datagrams. A contact on a link could succeed there again and again.

@@ -54,7 +54,8 @@ type want struct {
 	contacts map[string]*contact
 	// missed is set once a dial has come to nothing.
 	// busy says that the last was shed, so the machine is there.
-	missed, busy bool
+	// barred says that the last closed before the machine had spoken on it.
+	missed, busy, barred bool
 	// vacant says that the roster lacked the machine at the last dial, and guessed that its newest page had not come.
 	vacant, guessed bool
 	beganVacant     bool
@@ -274,12 +275,13 @@ func (w *want) pursue() time.Duration {
 	switch obstacle, route := w.call.Obstacle(); {
 	case obstacle == meet.Declined, obstacle == meet.Unjudged:
 		return w.consult(route)
+	case w.lastResort():
 	case lead > 0:
 		return lead
 	case obstacle != meet.Silence:
 		return searchAfter / 3
 	}
-	mayLink := w.blind() || w.lacksRelays()
+	mayLink := w.blind() || w.lastResort()
 	if (w.dialAt > 0 || !mayLink) && !w.answered() && !w.busy {
 		if w.missed || now-w.began >= searchAfter {
 			w.askKeepers()
@@ -294,6 +296,9 @@ func (w *want) pursue() time.Duration {
 	}
 	if now >= w.dialAt {
 		w.dialAt = now + node.Jitter(a.env, w.pause/2, w.pause)
+		if !w.blind() && !w.lacksRelays() { // the relays will most likely bring the answer
+			w.dialAt = now + min(now-w.began, failureLife)
+		}
 		if w.dial() && !w.vacant {
 			w.pause = min(2*w.pause, lastRedialDelay)
 		}
@@ -301,17 +306,44 @@ func (w *want) pursue() time.Duration {
 	return min(w.dialAt-now, searchAfter/3)
 }
 
-// consult opens one link, by the way on which the callee has spoken, and returns the time until it is to look again. The call goes on beside it.
+// consult opens a link, by the way on which the callee has spoken, and returns the time until it is to look again. The call goes on beside it.
 // While heads only wait for this machine's processor they may settle the matter, and a link would slow them.
 func (w *want) consult(route string) time.Duration {
 	a, now := w.agent, w.agent.env.Uptime()
 	if a.starved() {
 		return restStep
 	}
+	for _, c := range w.contacts {
+		if c.open || now-c.began < contactLinger {
+			return searchAfter / 3
+		}
+	}
+	if now >= w.dialAt && (len(w.contacts) > 0 || w.barred) {
+		w.dialBeside(route)
+	}
 	if now >= w.dialAt && w.dialOnce(route) {
 		w.dialAt, w.pause = now+node.Jitter(a.env, w.pause/2, w.pause), min(2*w.pause, lastRedialDelay)
 	}
 	return searchAfter / 3
+}
+
+// dialBeside tries the other kind of way, since one that carries datagrams may carry no link.
+func (w *want) dialBeside(route string) {
+	if circuit.IsAddress(route) {
+		w.dialDirectly()
+	} else {
+		w.dialNextRelay()
+	}
+}
+
+// dialDirectly reports whether there was room for it.
+func (w *want) dialDirectly() bool {
+	for _, address := range w.addresses() {
+		if !w.dialOnce(address.String()) {
+			return false
+		}
+	}
+	return true
 }
 
 // goOn follows a link on which both gates have passed.
@@ -357,15 +389,8 @@ func (w *want) dial() bool {
 		a.noteWaiting()
 		a.feed.Seek()
 	}
-	if direct := w.dialCircuit(); !direct {
-		return true
-	}
-	for _, address := range w.addresses() {
-		if !w.dialOnce(address.String()) {
-			return false
-		}
-	}
-	return true
+	direct := w.dialCircuit()
+	return !direct || w.dialDirectly()
 }
 
 // mayBeFarBehind reports whether the machine has had no head since it started, and has no source or is itself newer than its roster.
@@ -443,7 +468,7 @@ func (w *want) lost(c *contact, cause error) {
 			w.busy, w.pause = true, min(max(w.pause, busyDelay), lastRedialDelay)
 			w.dialAt = w.agent.env.Uptime() + node.Jitter(w.agent.env, w.pause/3, w.pause)
 		} else {
-			w.busy, w.missed = false, true
+			w.busy, w.missed, w.barred = false, true, c.theirs == nil && c.turnedAway == nil
 			if c.theirs == nil && !w.met {
 				w.agent.room.noteFailure(w.slot, w.agent.env.Uptime())
 			}
