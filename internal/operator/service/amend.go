@@ -42,18 +42,19 @@ func (s Service) Amend(ctx context.Context, order AmendOrder) (result Amended, _
 		return result, err
 	}
 	result.AmendPlan, err = call(ctx, s, control.PlanAmendRoute, request)
-	if err == nil && !order.DryRun && len(result.Changes) < len(request.Wishes) {
-		result.AmendPlan, err = s.planAfterBarrier(ctx, request)
-	}
-	switch {
-	case err != nil || order.DryRun:
+	if err != nil || order.DryRun {
 		return result, err
-	case len(result.Changes) == 0:
-		return result, s.AwaitSaved(ctx)
-	case order.Confirm != nil:
-		if err := order.Confirm(&result); err != nil {
-			return result, err
+	}
+	err = order.confirmNew(&result, nil)
+	if agreed := result.Changes; err == nil && len(agreed) < len(request.Wishes) {
+		if result.AmendPlan, err = s.planAfterBarrier(ctx, request); err == nil {
+			err = order.confirmNew(&result, agreed)
 		}
+	}
+	if err != nil {
+		return result, err
+	} else if len(result.Changes) == 0 {
+		return result, s.AwaitSaved(ctx)
 	}
 	request.Wishes = wishesFor(result.Changes, request.Wishes)
 	_, err = callOnceCaughtUp(ctx, s, control.AmendRoute, request)
@@ -68,7 +69,16 @@ func (s Service) Amend(ctx context.Context, order AmendOrder) (result Amended, _
 	return result, err
 }
 
+// confirmNew asks about a plan's changes, unless they are those that were agreed to.
+func (o *AmendOrder) confirmNew(plan *Amended, agreed []control.Change) error {
+	if o.Confirm == nil || len(plan.Changes) == 0 || reflect.DeepEqual(plan.Changes, agreed) {
+		return nil
+	}
+	return o.Confirm(plan)
+}
+
 // planAfterBarrier is for an order with machines that look as wished. An earlier request may still be on its way to change them.
+// The barrier can end proposals, so it follows the confirmation.
 func (s Service) planAfterBarrier(ctx context.Context, request control.Amendment) (control.AmendPlan, error) {
 	if _, err := callOnceCaughtUp(ctx, s, control.BarrierRoute, request); err != nil {
 		return control.AmendPlan{}, fmt.Errorf("some machines are as wished, but the log has yet to note this request, so an earlier one could still change them: %w", err)

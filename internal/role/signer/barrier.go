@@ -17,6 +17,12 @@ func (s *Signer) Bar(wishes []Wish, why Motive, done func(ledger.Receipt, error)
 			slots, bySlot[wish.Machine.Slot] = append(slots, wish.Machine.Slot), &wishes[i]
 		}
 		for _, h := range s.shelf.Listed() {
+			if barred, err := s.view.KeptOut(&h.Proposal); err != nil {
+				done(ledger.Receipt{}, err)
+				return
+			} else if h.Nonce < ledger.NonceAfter(barred) {
+				continue // an earlier barrier has ended it
+			}
 			amends := h.Amends()
 			undoes := func(m trust.Amend) bool { w := bySlot[m.Machine.Slot]; return w != nil && w.Contests(s.view, &m) }
 			if i := slices.IndexFunc(amends, undoes); i >= 0 && !slices.Contains(contested, amends[i].Machine.Slot) {
