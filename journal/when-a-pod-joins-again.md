@@ -25,4 +25,4 @@ What it costs:
 
 - Replicas of 0.10.0 skip the question, so an ended pod waits until one that it knows is upgraded, or it loses its volume.
 - A replica judges only the token's uses, withdrawal and expiry. If the join is refused for another cause, or another pod takes the last use first, neither `resume` nor `reinstate` brings the pod back.
-- A pod that stops catches up with the replicas before it leaves (tiller-5). A suspension that is sealed between the two is shed.
+- A pod that stops catches up with the replicas before it leaves (tiller-5). After 1 s one replica will do (ledgerman-3). A suspension that is sealed between the two is shed.

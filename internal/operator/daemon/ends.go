@@ -65,7 +65,7 @@ func (d *agentDaemon) part(ctx context.Context) {
 		if m.agent.ShutOut() {
 			done(true, nil)
 		} else {
-			m.agent.Confirm(func(error) { done(m.agent.ShutOut(), nil) }) // it gives up only after the patience has ended
+			m.agent.Refresh(func() { done(m.agent.ShutOut(), nil) }) // it gives up only after the patience has ended
 		}
 	})
 	if shutOut {

@@ -16,6 +16,8 @@ const (
 	// A check-in is looked at every checkInStep, and a replica that has not brought it level within checkInRedial is dialled again.
 	checkInStep, checkInRedial = 50 * time.Millisecond, 3 * time.Second
 	checkInLimit               = 20 * time.Second
+	// majorityPatience is how long Refresh waits for more replicas than one.
+	majorityPatience = time.Second
 )
 
 // ErrUnconfirmed reports a machine that may have been revoked without its knowing.
@@ -24,10 +26,12 @@ var ErrUnconfirmed = errors.New("this machine has joined before, but no majority
 // A checkIn finds out whether a machine that has joined is still in, which its own disk cannot say. It takes all that
 // a majority of replicas have, on links that are newer than the question, so it misses no acknowledged revocation.
 type checkIn struct {
-	agent  *Agent
-	began  time.Duration
-	visits []*visit
-	done   func(error)
+	agent *Agent
+	began time.Duration
+	// oneWillDo is when it stops waiting for a majority, if some replica has brought it level.
+	oneWillDo time.Duration
+	visits    []*visit
+	done      func(error)
 }
 
 // A visit is the link to one replica.
@@ -40,12 +44,17 @@ type visit struct {
 }
 
 // Confirm calls done with nil if the machine passes the gate now, and otherwise with the reason.
-func (a *Agent) Confirm(done func(error)) {
+func (a *Agent) Confirm(done func(error)) { a.checkIn(checkInLimit, done) }
+
+// Refresh takes all that a majority of replicas have, or else all that those within reach have. With none it gives up as Confirm does.
+func (a *Agent) Refresh(done func()) { a.checkIn(majorityPatience, func(error) { done() }) }
+
+func (a *Agent) checkIn(oneWillDo time.Duration, done func(error)) {
 	if a.self.credential == nil {
 		done(a.ready())
 		return
 	}
-	(&checkIn{agent: a, began: a.env.Uptime(), done: done}).step()
+	(&checkIn{agent: a, began: a.env.Uptime(), oneWillDo: oneWillDo, done: done}).step()
 }
 
 func (c *checkIn) step() {
@@ -62,7 +71,7 @@ func (c *checkIn) step() {
 		c.end(notReady)
 	case notReady == nil && level > len(replicas)/2 && a.relay.Surveyed(a.identity.Public()):
 		c.end(a.objection(a.self.credential))
-	case a.env.Uptime()-c.began >= checkInLimit:
+	case a.env.Uptime()-c.began >= checkInLimit, level > 0 && a.env.Uptime()-c.began >= c.oneWillDo:
 		c.end(cmp.Or(notReady, ErrUnconfirmed))
 	default:
 		a.env.After(checkInStep, c.step)
