@@ -75,7 +75,7 @@ func (a *app) act(f *actFlags, args []string) error {
 		err = a.service(a.signer()).CheckPicked(a.ctx, &f.Picking)
 	}
 	if err == nil && f.wait && !a.dryRun && pending(result.Proposals...) == nil {
-		result.Enforcement, err = a.awaitSealed(f.Act, result.Machines)
+		result.Enforcement, err = a.awaitSealed(f.Act, slices.Concat(result.Machines, result.Unchanged))
 	}
 	if err != nil {
 		return err
@@ -131,14 +131,15 @@ func (a *app) carry(names []string, order service.Order) (control.Revocation, er
 const copyWarning = "Whoever has a copy of a reinstated machine's disk could return in its place."
 
 // awaitSealed is --wait for an act that the log has. The confirmation makes sure that the head which the machines are held to has it too.
-func (a *app) awaitSealed(act control.Act, machines []control.Machine) (*control.Enforcement, error) {
+func (a *app) awaitSealed(act control.Act, machines []control.Machine) (enforcement *control.Enforcement, err error) {
 	if err := a.catchUp(); err != nil {
 		return nil, fmt.Errorf("the %s is sealed and saved, but the machines were not asked: %w", act.Noun(), err)
 	}
-	if !act.Blocks() {
-		machines = nil
+	if signer := a.service(a.signer()); act.Blocks() {
+		enforcement, err = signer.AwaitRefusal(a.ctx, machines)
+	} else {
+		enforcement, err = signer.AwaitHead(a.ctx)
 	}
-	enforcement, err := a.service(a.signer()).AwaitRefusal(a.ctx, machines)
 	if err != nil {
 		return nil, fmt.Errorf("the %s is sealed and saved, but the machines have not confirmed it: %w", act.Noun(), err)
 	}

@@ -72,7 +72,7 @@ func isBlocked(m control.Machine) bool { return m.State == control.StateBlocked 
 // AwaitRefusal waits until all other members refuse some machines, which must have gone, or be suspended or blocked. It needs no quorum.
 func (s Service) AwaitRefusal(ctx context.Context, refused []control.Machine) (*control.Enforcement, error) {
 	var blocked []string
-	query := control.FleetQuery{Members: len(refused) > 0}
+	query := control.FleetQuery{Members: true}
 	for _, m := range refused {
 		if !m.Gone() {
 			query.Except = append(query.Except, m.Identity)
@@ -108,6 +108,11 @@ func ParsePercentage(text string) (float64, error) {
 	return share, nil
 }
 
+// AwaitHead waits until the machines that are let in have the node's head.
+func (s Service) AwaitHead(ctx context.Context) (*control.Enforcement, error) {
+	return s.await(ctx, control.FleetQuery{})
+}
+
 // AwaitLockOff waits until every machine has its lock off. It excuses none, since a machine that is off would start with its lock on.
 func (s Service) AwaitLockOff(ctx context.Context) (*control.Enforcement, error) {
 	return s.await(ctx, control.FleetQuery{LockOff: true})
@@ -122,7 +127,6 @@ func (s Service) await(ctx context.Context, query control.FleetQuery) (*control.
 	}
 	var fleet control.Fleet
 	query.Height, query.Limit = status.Height, math.MaxInt32
-	query.Members = query.Members && status.Suspended+status.Denials > 0 // otherwise it changes nothing, and a signer of 0.10.0 would refuse it
 	query.Since, err = s.firstPoll(ctx, status.Height)
 	if err == nil {
 		fleet, err = s.watchFleet(ctx, query, func(quiet *control.Fleet) bool { return !query.LockOff && s.expectsNoMore(quiet) })
