@@ -6,6 +6,6 @@
 
 **Cause.** A link that owed a word was closed as soon as a knock at the relay's port got through, and the kernel answers knocks. Otherwise it was closed after 6.5 s. A late link also had the relay's next address dialled.
 
-**Fix.** The knock is gone. A silent link to a relay is held. It gets a successor once no other relay has answered either, or after 30 s, and the first of the two to speak is kept. While all are silent, one dial is made at a time.
+**Fix.** A silent link to a relay is held. It gets a successor once no other relay has answered either, or a knock fails, or after 30 s, and the first of the two to speak is kept. While all are silent, one dial is made at a time.
 
 **Tests.** `TestLinksToRelaysThatStandStillAreKept`, `TestALinkToOneRelayThatStaysSilentIsReplaced` and `TestADepotWhoseNATForgetsItsLinksStaysCallable`.

@@ -7,7 +7,7 @@ import "time"
 const callsBacklog, repeatsBacklog = 200 * time.Millisecond, 80 * time.Millisecond
 
 // A pace limits the calls that a relay begins while its datagrams wait. Opening a request is a small part of a call's work,
-// so a relay that began all for which its loop has time would finish none in time. It still begins one in each such wait.
+// so a relay that began all for which its loop has time would finish none in time. It still begins one in two such waits.
 type pace struct {
 	// backlog is the mean wait of the loop's last few helpings of requests, so one stall hardly counts.
 	backlog time.Duration
@@ -17,7 +17,7 @@ type pace struct {
 func (p *pace) note(waited time.Duration) { p.backlog += (min(waited, time.Second) - p.backlog) / 8 }
 
 func (p *pace) allowsCall(now time.Duration) bool {
-	return p.backlog < callsBacklog || now-p.begunAt >= p.backlog
+	return p.backlog < callsBacklog || now-p.begunAt >= 2*p.backlog
 }
 
 func (p *pace) allowsRepeat(now time.Duration) bool {
