@@ -62,5 +62,5 @@ The three tests of DL4 serve 26.1, 22.2 and 47.6 calls a second at three times t
 
 - **A refusal by the callee still opens a link,** for its reason. A Decline has a fixed length that older callers check, and any member could forge it. The link is also how a void denial is released.
 - **Two new agents still make peers on a direct link** while the lock is off, or as a last resort. Carrying the same datagrams on that link would add code and a round trip, and delete nothing while older agents are supported.
-- **The code is about 220 lines longer.** The `Keep` call and most of the detour went, and the permit and `Consult` came. `oldcontact.go` and `circuit/oldpaths.go` hold what goes with the older agents, but for those two cases. Circuits stay for the link itself, for comparisons and for `ping`.
+- **The code is about 200 lines longer.** The `Keep` call and most of the detour went, and the permit and `Consult` came. `oldcontact.go` and `circuit/oldpaths.go` hold what goes with the older agents, but for those two cases. Circuits stay for the link itself, for comparisons and for `ping`.
 - A pair that meets on a circuit, which now takes an agent or relay of 0.9.1, stays on TLS until its next contact.

@@ -25,10 +25,10 @@ const maxAsked = 16
 // A route is where the copies of one Call have gone: to the callee's addresses, and to its relays in turn.
 type route struct {
 	copies    int
-	rounds    uint32
 	addresses []netip.AddrPort
 	// untried are the relays of this round that have not been asked by UDP, and untriedByLink on a link.
 	untried, untriedByLink []trust.Relay
+	tried                  int
 	asked                  []*asked
 	// hasUDP says that a datagram has come back.
 	hasUDP bool
@@ -72,8 +72,9 @@ func (m *Meetings) mayResend() bool {
 // From the third on a copy goes through two, so that all of the depot's first relays have been asked by then.
 func (c *Call) sendCall() {
 	m, r, relays := c.m, &c.route, 1
-	if r.copies++; len(r.untried) == 0 {
-		r.nextRound(m.cfg.Toward(c.callee.Slot))
+	// Relays beyond those that a root links to can only pass a ring on, so they matter only while none works.
+	if r.copies++; len(r.untried) == 0 || r.tried > circuit.PerRoot && slices.ContainsFunc(r.asked, (*asked).working) {
+		r.untried, r.tried = m.cfg.Toward(c.callee.Slot), 0
 	}
 	onlyRelays := len(r.untried) > 0 && (c.callee.LinksOnly || c.record.holds(m.Uptime()))
 	switch now := m.Uptime(); {
@@ -84,7 +85,7 @@ func (c *Call) sendCall() {
 	}
 	for range min(relays, len(r.untried)) {
 		c.ask(r.untried[0], nil)
-		r.untried = r.untried[1:]
+		r.untried, r.tried = r.untried[1:], r.tried+1
 	}
 	if c.needsLink() {
 		c.askByLink()
@@ -98,15 +99,6 @@ func (c *Call) sendCall() {
 		}
 		m.cfg.Tunnel.SendDatagram(lane.Origin{From: address}, c.outgoing.Call)
 	}
-}
-
-// nextRound takes the caller's own relay and the depot's first few, and two of the rest in turn. Those can only pass a ring on, unless the first few are down.
-func (r *route) nextRound(relays []trust.Relay) {
-	const always, inTurn = 1 + circuit.PerDepot, 2
-	if r.untried = relays; len(relays) > always+inTurn {
-		r.untried = append(relays[:always], circuit.From(relays[always:], r.rounds*inTurn)[:inTurn]...)
-	}
-	r.rounds++
 }
 
 // looksDirect reports whether the callee is in this depot, or in one that has answered directly, or has a public address, so that a relay would probably work for nothing.
