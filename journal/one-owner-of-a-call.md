@@ -64,3 +64,4 @@ The three tests of DL4 serve 26.1, 22.2 and 47.6 calls a second at three times t
 - **Two new agents still make peers on a direct link** while the lock is off, or as a last resort. Carrying the same datagrams on that link would add code and a round trip, and delete nothing while older agents are supported.
 - **The code is about 200 lines longer.** The `Keep` call and most of the detour went, and the permit and `Consult` came. `oldcontact.go` and `circuit/oldpaths.go` hold what goes with the older agents, but for those two cases. Circuits stay for the link itself, for comparisons and for `ping`.
 - A pair that meets on a circuit, which now takes an agent or relay of 0.9.1, stays on TLS until its next contact.
+- **No gain is shown for `depots-reconnect`.** On four cores of a crowded host, its small form had 576 late calls of 7,655 before, and 1,395 and 1,248 an hour and more later, with other changes too. Side by side, a copy with 600 machines had 738 of 3,287 before and 548 after, with 5.3 and 4.5 dials for each machine. All these runs lacked processor time, so it needs a quiet host.
