@@ -32,13 +32,17 @@ func (r *rig) offer(source string, way fetch.Way, object *fetch.Object) *fetch.O
 	return o
 }
 
+func (r *rig) answer(get *wire.Get) *wire.Piece {
+	piece := new(wire.Piece)
+	return trusttest.Must(piece, codec.Decode(codec.Encode(r.shelf.Answer(r.now, get)), piece))
+}
+
 // exchange answers one window of requests, after a round trip of 10 ms. Spoil may change each answer.
 func (r *rig) exchange(spoil func([]byte)) (err error) {
 	requests, _ := r.Next(r.now)
 	r.now += 10 * time.Millisecond
 	for _, request := range requests {
-		piece := new(wire.Piece)
-		trusttest.Must(piece, codec.Decode(codec.Encode(r.shelf.Answer(r.now, &request.Get)), piece))
+		piece := r.answer(&request.Get)
 		if spoil != nil {
 			spoil(piece.Bytes)
 		}
@@ -221,4 +225,49 @@ func FuzzAnswer(f *testing.F) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestOfStreamsThatAllLoseTheirRacesTheLastToBringAChunkGoesOn(t *testing.T) {
+	block := largeBlock()
+	object := fetch.OfBlocks([]trust.SealedBlock{block})
+	for _, last := range []bool{true, false} {
+		r := newRig(t)
+		r.Rank = 8
+		o := r.offer("signer", fetch.Standby, object)
+		requests, _ := r.Next(r.now)
+		r.Take(r.now, chunkOf(block, object, 1))
+		r.Take(r.now, chunkOf(block, object, 2))
+		for _, request := range requests {
+			trusttest.Must(r.Receive(r.now, request.To, r.answer(&request.Get)))
+		}
+		if trusttest.Must(r, r.exchange(nil)); !o.Outpaced() || o.Chunk(0) == nil {
+			t.Fatal("the stream has not stopped after its first chunk")
+		}
+		if !last {
+			r.Take(r.now, chunkOf(block, object, 3))
+		}
+		if requests, _ = r.Next(r.now + 2*fetch.Hedge); (len(requests) > 0) != last {
+			t.Errorf("it made %d requests, where its chunk was the last: %v", len(requests), last)
+		}
+	}
+}
+
+func TestMachinesThatWaitForTheNextObjectStartInTheOrderOfTheirRanks(t *testing.T) {
+	block := largeBlock()
+	object := fetch.OfBlocks([]trust.SealedBlock{block})
+	var before time.Duration
+	for _, rank := range []int{0, 8, 9, 16} {
+		r := newRig(t)
+		r.Rank = rank
+		shared := r.offer("parent", fetch.Shared, object)
+		r.offer("signer", fetch.Standby, object)
+		r.Take(r.now, chunkOf(block, object, 0))
+		r.Drop(r.now, shared)
+		r.Advanced(r.now)
+		_, start := r.Next(r.now)
+		if start < before+10*time.Millisecond {
+			t.Errorf("rank %d starts at %v, and the one before at %v", rank, start, before)
+		}
+		before = start
+	}
 }

@@ -150,7 +150,7 @@ func (s *Scheduler[S]) sweep(now time.Duration, swept func(wire.Class) bool) {
 		}
 	}
 	for class, until := range s.lineUntil {
-		s.lineUntil[class] = min(until, now+Patience/2+s.Slack)
+		s.lineUntil[class] = min(until, now+s.briefPatience())
 	}
 }
 
@@ -169,14 +169,20 @@ func (s *Scheduler[S]) allSmall() bool {
 	})
 }
 
-// patience is how long the next chunk is waited for. Later ranks wait longer, so that the first to give up can supply the rest.
-func (s *Scheduler[S]) patience() time.Duration {
+// stagger has later ranks wait longer, so that the first to give up can supply the rest.
+func (s *Scheduler[S]) stagger() time.Duration {
 	const middleRank = 32
-	stagger := 4 * Patience * time.Duration(s.Rank) / time.Duration(s.Rank+middleRank)
+	return 4 * Patience * time.Duration(s.Rank) / time.Duration(s.Rank+middleRank)
+}
+
+func (s *Scheduler[S]) briefPatience() time.Duration { return Patience/2 + s.stagger()/8 + s.Slack }
+
+// patience is how long the next chunk is waited for.
+func (s *Scheduler[S]) patience() time.Duration {
 	if s.allSmall() {
-		return Patience/2 + stagger/8 + s.Slack
+		return s.briefPatience()
 	}
-	return min(Patience+stagger+s.pace.timeFor(min(1+s.Rank, 3)*trust.ChunkSize), Limit) + s.Slack
+	return min(Patience+s.stagger()+s.pace.timeFor(min(1+s.Rank, 3)*trust.ChunkSize), Limit) + s.Slack
 }
 
 // begin notes that a stream across the uplink has started, here or elsewhere in the depot.
@@ -268,6 +274,10 @@ func (s *Scheduler[S]) progressed(now time.Duration, p *part, by *Offer[S]) {
 		s.pace.add(now, len(p.bytes))
 	}
 	until, holdsLine := now+s.patience(), false
+	// Equal streams all lose their races. The one that brought the last chunk then goes on, and only one can have.
+	if by != nil && by.Outpaced() && !slices.ContainsFunc(s.offers, (*Offer[S]).running) {
+		until = min(until, now+Hedge+s.pace.timeFor(trust.ChunkSize)+s.Slack)
+	}
 	for _, o := range s.offers {
 		if !o.gains(p) {
 			continue
