@@ -8,6 +8,7 @@ import (
 	"meshlock/internal/core/trust"
 	"meshlock/internal/protocol/wave"
 	"meshlock/internal/sim"
+	"meshlock/internal/sim/simtest"
 )
 
 func nothing() {}
@@ -224,26 +225,55 @@ func TestV4AnOldProofBringsNoRevokedMachineBack(t *testing.T) {
 	})
 }
 
+// rotateAboveTheHeads leaves two machines on an island, with a checkpoint of which nobody has the whole roster but the servers.
+func (f *fleet) rotateAboveTheHeads(both bool) (a, b *machine) {
+	a, b = f.machines[2], f.machines[4]
+	f.lieTo(f.machines, f.nodes(), noWholeHead)
+	f.island(b)
+	f.leapAtRest(nothing)
+	if f.mustRotate(a); both {
+		f.Heal()
+		f.island(a)
+		f.mustRotate(b)
+	}
+	f.run(2 * journalTime)
+	f.require(a.tunnel.whole < leapBlocks && b.tunnel.whole < leapBlocks, "the script: a head is whole")
+	f.Heal()
+	f.island(a, b)
+	f.reboot(a, b)
+	return a, b
+}
+
 func TestV5TwoMachinesThatRotatedAboveTheirHeadsNeedNoThird(t *testing.T) {
 	variants(t, mostlyOff, []string{"one rotated", "both rotated"}, func(f *fleet, which string) {
-		a, b := f.machines[2], f.machines[4]
-		f.lieTo(f.machines, f.nodes(), noWholeHead)
-		f.island(b)
-		f.leapAtRest(nothing)
-		if f.mustRotate(a); which == "both rotated" {
-			f.Heal()
-			f.island(a)
-			f.mustRotate(b)
-		}
-		f.run(2 * journalTime)
-		f.require(a.tunnel.whole < leapBlocks && b.tunnel.whole < leapBlocks, "the script: a head is whole")
-		f.Heal()
-		f.island(a, b)
-		f.reboot(a, b)
+		a, b := f.rotateAboveTheHeads(which == "both rotated")
 		if f.oneIn(2) {
 			a, b = b, a
 		}
 		f.mustTalk("V5", a, b)
+		f.repairAll() // the next test has what follows if the servers go before the rosters are whole
+		f.await("P2", f.recovered)
+	})
+}
+
+// A machine judges all its peers by one head. The rotated machine needs the new one, at which nobody has the page of the other.
+func TestP6AMachineTalksToARotatedPeerAndToOneWhosePageNobodyHas(t *testing.T) {
+	direct(t, mostlyOff, func(f *fleet) {
+		rotated, behind := f.rotateAboveTheHeads(false)
+		third := f.machines[3]
+		f.Heal()
+		f.island(rotated, behind, third)
+		f.reboot(third)
+		f.mustTalk("P6", third, behind)
+		talks := false
+		for end := f.Elapsed() + deadline; !talks && f.Elapsed() < end; f.run(poll) {
+			talks = f.send(third, behind) && f.send(third, rotated)
+		}
+		if !talks {
+			simtest.ExpectedFailure(t)("%s talks to only one of %s and %s", third.Name, rotated.Name, behind.Name)
+		}
+		f.repairAll()
+		f.await("P2", f.recovered)
 	})
 }
 
