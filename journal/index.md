@@ -107,6 +107,9 @@ Each entry records one design decision: the problem, the options and what failed
 - [Links: one event queue for each node, and guards beneath TLS](links.md)
 - [Floods from many addresses](many-addresses.md)
 - [One head for every pair](one-head-for-every-pair.md)
+- [Denials first, and fewer copies of them](denials-first.md)
+- [Calls while machines are behind and short of processor time](catching-up-under-load.md)
+- [Three tests that hung on their seeds](a-busy-machines-test.md)
 - [Staleness by lag](staleness-by-lag.md)
 
 ## Tunnels and hosts
@@ -131,6 +134,9 @@ Each entry records one design decision: the problem, the options and what failed
 - [Root in a service's directory](root-in-a-services-directory.md)
 - [Packaging, and testing it without a spare machine](packaging.md)
 - [Calls under overload](calls-under-overload.md)
+- [One owner of a call](one-owner-of-a-call.md)
+- [How many callers a server takes in hand](callers-in-hand.md)
+- [Relays that scale](relays-that-scale.md)
 - [Taking fewer queries](taking-fewer-queries.md)
 
 ## Disks and restarts
@@ -165,6 +171,8 @@ Each entry records one design decision: the problem, the options and what failed
 - [Reports of a host's faults say what was seen](reports-of-what-was-seen.md)
 - [Wrong answers that look like right ones](known-issues-that-look-like-right-runs.md)
 - [No guess of place](no-guess-of-place.md)
+- [Proof of a network](proof-of-a-network.md)
+- [What is left open on the servers, and why](left-open-on-the-servers.md)
 
 ## The lab and the simulation
 

@@ -29,4 +29,4 @@ and so does one of the last four machines of its depot that named it as a neighb
 
 - In a real fleet a plain wait nearly always exits with 5. The roster grows until people revoke the idle.
 - A machine that is alone at its site, has no subnet, or was last heard before 0.10.1 is never suspended. `list --idle` names those.
-- Twin sites whose machines have links to each other still pass for one. The simulation shows a running machine suspended, as an expected failure.
+- Twin sites whose machines had links to each other passed for one, until a neighbour had to [prove its network](proof-of-a-network.md).

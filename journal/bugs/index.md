@@ -903,3 +903,60 @@ An entry may cover several finds that have one cause.
 | wild-7 | [A traffic class made the agent forward queries to itself](bug-wild-7-traffic-class-loops-queries.md) |
 | wild-8 | [A sheet of tokens with a column "Member for" made members with no end](bug-wild-8-token-sheet-ignores-members-ends.md) |
 | | [One signer's summonses kept a machine from calling in, and the others ended it](bug-one-signers-summons-keeps-a-machine-from-calling-in.md) |
+| Q55 | [Late denials multiplied, and waited behind calls](bug-Q55-late-denials-multiply.md) |
+| Q56 | [Q56 A busy server fetched the pages of all its peers for each rotated caller](bug-Q56-busy-server-chases-pages.md) |
+| Q59 | [Q59 A machine that was short of processor time held every new peer](bug-Q59-starved-machine-never-ends-its-survey.md) |
+| Q93 | [A machine without parents missed some of a run of denials](bug-Q93-orphans-miss-a-run-of-denials.md) |
+| Q96 | [A first call took 6 s behind a firewall that drops only WireGuard](bug-Q96-first-call-behind-a-filter-is-late.md) |
+| | [A relay with thousands of links opened one request in each round of its loop](bug-busy-relay-opens-one-request-a-round.md) |
+| chores-3 | [A replica that had lost blocks was backed up](bug-chores-3-backup-passes-a-short-replica.md) |
+| chores-7 | [A repeated sheet replaced the used token of a moved machine](bug-chores-7-sheet-replaces-a-moved-machines-token.md) |
+| | [A peer that could not be reached kept every newcomer out](bug-dead-peer-keeps-a-newcomer-out.md) |
+| doubts-22 | [doubts-22 Machines that were off during a large move passed nothing until a replica was back](bug-doubts-22-large-move-strands-a-machine.md) |
+| drowsy-2 | [Machines that paused together vouched for each other](bug-drowsy-2-sleepers-vouch-for-each-other.md) |
+| drowsy-4 | [A machine with a wrong clock stayed stale after the servers' clocks went back](bug-drowsy-4-wrong-clock-stays-stale.md) |
+| filter-1 | [In the mode `report`, `fleet` forgot refused calls](bug-filter-1-trial-forgets-refused-calls.md) |
+| filter-10 | [A file passed `rules check` and could not be set](bug-filter-10-sound-file-cannot-be-set.md) |
+| filter-15 | [The preview hid the largest gain](bug-filter-15-preview-hides-the-largest-gain.md) |
+| filter-16 | [A host with no route to its resolver resolved no mesh name](bug-filter-16-names-fail-without-a-route.md) |
+| filter-18 | [A broken test kept the rules from going back to `report`](bug-filter-18-broken-test-bars-report.md) |
+| filter-4 | [Sound tests ran out of trials](bug-filter-4-sound-tests-run-out-of-trials.md) |
+| | [A flood of Calls from one address kept other callers out](bug-flood-of-calls-keeps-callers-out.md) |
+| history-5 | [Servers named different signers as the author of one reason](bug-history-5-note-names-the-wrong-signer.md) |
+| | [The lab failed every full-size run in which handhelds roam](bug-lab-fails-every-full-shift.md) |
+| ledgerman-1 | [A repeated wait passed a suspended depot](bug-ledgerman-1-repeated-wait-passes-a-suspended-depot.md) |
+| ledgerman-2 | [A suspension ended a wait with exit 0](bug-ledgerman-2-suspension-ends-a-wait.md) |
+| ledgerman-3 | [A pod that reached one replica did not leave at its stop](bug-ledgerman-3-pod-with-one-replica-does-not-leave.md) |
+| ledgerman-4 | [A `tag` that was not confirmed ended a proposal](bug-ledgerman-4-declined-tag-ends-a-proposal.md) |
+| ledgerman-5 | [An ended proposal made each repeated `tag` end others](bug-ledgerman-5-ended-proposal-ends-others.md) |
+| ledgerman-8 | [During the upgrade, a later retag by signers of 0.10.0 is not sealed (open)](bug-ledgerman-8-old-signers-later-retag-is-not-sealed.md) |
+| life-10 | [A machine that ran while its site was cut off was suspended early](bug-life-10-machine-that-ran-during-a-cut.md) |
+| life-15 | [`list --idle` listed machines that ran seconds ago](bug-life-15-idle-list-has-machines-that-just-ran.md) |
+| life-16 | [A signer that was cut off dated a machine at the heal](bug-life-16-last-seen-after-the-machine-died.md) |
+| life-7 | [A killed container beside a lasting leaf never ended](bug-life-7-dead-container-beside-a-leaf.md) |
+| life-9 | [No idle machine ended once signers ranked the dead ones differently](bug-life-9-signers-rank-idle-machines-differently.md) |
+| operator-10 | [A wiped machine was refused its name on the token that was advised](bug-operator-10-wiped-till-is-refused-its-name.md) |
+| operator-7 | [`doctor` advised starting the agent on an image](bug-operator-7-doctor-starts-an-image.md) |
+| operator-8 | [A new passphrase stopped the signer's next start](bug-operator-8-new-passphrase-stops-the-service.md) |
+| operator-9 | [`rename` advised revoking a good machine](bug-operator-9-rename-advises-revoking.md) |
+| page-1 to 7 | [The dashboard said other things than the commands](bug-page-1-to-7-dashboard.md) |
+| porch-12 | [A lease that equalled the machine's mesh address took the host off the network](bug-porch-12-lease-at-own-address.md) |
+| quorum-5 | [An upgraded server forgot a repeated revocation](bug-quorum-5-upgrade-forgets-a-request.md) |
+| | [A quick repeat revoked the next holder of a leaver's name](bug-repeat-revokes-a-leavers-successor.md) |
+| | [Slow calls turned to links, with no way back](bug-review-slow-calls-turn-to-links.md) |
+| | [Three hundred revoked machines took most of their depot's thin line](bug-revoked-crowd-fills-its-line.md) |
+| roam-6 | [A handheld whose modem took over first never found that it was mobile](bug-roam-6-handover-leaves-handheld-settled.md) |
+| | [Four machines fetched one block at once, and then all stopped](bug-sim-equal-downloads-all-stop.md) |
+| | [A handheld did not ask a replica before it let a peer in](bug-sim-later-lead-hides-an-urgent-one.md) |
+| | [A slow relay lost its standing links](bug-slow-relay-is-taken-for-dead.md) |
+| | [Starved machines dialled all their links again after each long gap](bug-starved-machines-redial-after-each-gap.md) |
+| stores-4 | [`fleet` advised a release that ended nothing](bug-stores-4-fleet-advises-a-useless-release.md) |
+| stores-5 | [A dismissed old denial lived on in a machine that had been off](bug-stores-5-dismissed-denial-lives-on.md) |
+| switchboard-1 | [A call had no last resort while a relay or the callee replied](bug-switchboard-1-no-last-resort-for-a-call.md) |
+| switchboard-3 | [switchboard-3 and -4: beyond six relays, some could not ring four depots in ten](bug-switchboard-3-seventh-relay-rings-nobody.md) |
+| switchboard-5 | [switchboard-5: a relay that moved had no doors for about 40 s](bug-switchboard-5-moved-relay-waits-for-its-doors.md) |
+| tiller-10 | [A refused request took the other signers' shares of a permit](bug-tiller-10-refused-request-keeps-room.md) |
+| tiller-5 | [A pod that had missed its suspension left, and joined again](bug-tiller-5-stopped-pod-sheds-a-suspension.md) |
+| tiller-7 | [A wait passed while a suspended depot talked to the thief](bug-tiller-7-wait-passes-a-suspended-depot.md) |
+| tiller-8 | [A desk held a revocation back while there was no quorum](bug-tiller-8-desk-waits-for-a-quorum.md) |
+| tiller-9 | [An earlier proposal undid a repeated retag](bug-tiller-9-proposal-undoes-a-repeated-retag.md) |
