@@ -100,7 +100,8 @@ func (c *census) Poll(question wire.Poll, deliver func([]wire.Report)) bool {
 func (c *census) PollsCrowded() bool { return c.env.Uptime() < c.crowdedUntil }
 
 // onPoll takes polls only from a source, its twin, a signer or a replica, or from a spare that stands in for those.
-func (c *census) onPoll(from *peer, m *wire.Poll) {
+func (f *Feed) onPoll(from *peer, m *wire.Poll) {
+	c := &f.census
 	if from.Follow == 0 && c.twinOf(from) == nil && !c.inAuthority(from) && !c.standsInForSource(from) {
 		return
 	}
@@ -111,6 +112,7 @@ func (c *census) onPoll(from *peer, m *wire.Poll) {
 	if len(c.open) >= maxPolls {
 		return
 	}
+	f.pacer.Polled(m.Height)
 	opened := c.openPoll(*m, c.reportsTo(from, m.Nonce), func(p *peer) bool {
 		// A server passes it to its sources too: a replica that the asker cannot reach may still have machines.
 		return p != from && (p.Follower != 0 || c.isServer() && p.InTree())

@@ -23,8 +23,9 @@ func (c *census) askDoors(poll wire.Frame) {
 
 // PollAtDoor takes a poll that has come on a door's link, unless the tree has brought it. The door answers on
 // that link, for itself and for the machines below it. Such links cannot use up the room for polls.
-func (c *census) PollAtDoor(link node.Link, m *wire.Poll) {
-	if c.findPoll(m.Nonce) == nil && len(c.open) < pollCeiling {
+func (f *Feed) PollAtDoor(link node.Link, m *wire.Poll) {
+	if c := &f.census; c.findPoll(m.Nonce) == nil && len(c.open) < pollCeiling {
+		f.pacer.Polled(m.Height)
 		c.openPoll(*m, func(reports []wire.Report) { sendReports(link, m.Nonce, reports) }, func(p *peer) bool { return p.Follower != 0 })
 	}
 }

@@ -39,6 +39,8 @@ type leaf struct {
 	toldOfTurns bool
 	// entry is the peer's own in the roster, as of the last wave.
 	entry roster.Entry
+	// polledFor is the height on which a mobile machine has last been asked to report.
+	polledFor uint64
 }
 
 // CatchUp has a leaf's parents pass on at once what they are holding for its turn, and each wave of the next Round.
@@ -56,6 +58,20 @@ func (w *Pacer) TakeTurn() {
 		if w.saidLeaf[p] && p.Follow != 0 {
 			w.table.Send(p, wire.Encode(&wire.Leaf{Is: true}))
 		}
+	}
+}
+
+// Polled comes before a poll is passed on. Mobile machines that lack its height get that out of turn: now, or else with the wave that has it.
+func (w *Pacer) Polled(height uint64) {
+	height = min(height, w.table.State().Height()+blocksPerWave)
+	due := map[*leaf]bool{}
+	for p, l := range w.leaves {
+		if p.Roams && p.Height < height {
+			l.polledFor, due[l] = max(l.polledFor, height), height <= w.released.Height
+		}
+	}
+	if len(due) > 0 {
+		w.serve(func(l *leaf) bool { return due[l] })
 	}
 }
 
@@ -185,7 +201,7 @@ func (w *Pacer) gaugeHost() {
 	})
 }
 
-// releaseToLeaves passes a wave to the leaves: at once if it is urgent or changes the leaf's own entry, and otherwise in turns.
+// releaseToLeaves passes a wave to the leaves: at once if it is urgent, changes the leaf's own entry or is polled for, and otherwise in turns.
 func (w *Pacer) releaseToLeaves(urgent bool) {
 	if len(w.leaves) == 0 {
 		return
@@ -194,7 +210,7 @@ func (w *Pacer) releaseToLeaves(urgent bool) {
 	many, concerned := len(w.leaves) > fewLeaves, map[*leaf]bool{}
 	for p, l := range w.leaves {
 		l.owed = true
-		if entry := w.entryOf(p); entry != l.entry {
+		if entry := w.entryOf(p); entry != l.entry || p.Height < l.polledFor {
 			l.entry, concerned[l] = entry, true
 		}
 	}

@@ -143,3 +143,30 @@ func TestAwakeMobileMachinesTakeRoutineBlocksInTurns(t *testing.T) {
 	w.commit(w.net.Revoke(0, york[0].m.keys))
 	w.await(time.Second/2, "an urgent block", func() bool { return !slices.ContainsFunc(vans, func(s *site) bool { return !s.m.atHead() }) })
 }
+
+// ledgerman-9. The poll follows the seal at once, so it may pass the block's wave, or come behind it.
+func TestAPollBringsAwakeMobileMachinesItsBlockOutOfTurn(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{0, wave.Every + roundTrip} {
+		w := newWAN(t, 1, 0)
+		w.hubs(3, "york")
+		vans, york := w.vans("york", 60)
+		for _, van := range vans {
+			van.m.Reach(york[3].address, func(agent.Peer, error) {})
+		}
+		w.rush(3 * time.Second)
+		other := w.net.Enrol(2, "elsewhere", 1)[0]
+		w.publish()
+		w.commit(w.net.Rotate(other))
+		w.world.Run(after)
+		confirmed, height := map[uint32]bool{}, w.net.State.Height()
+		w.feed.Poll(wire.Poll{Nonce: [16]byte{1}, Height: height}, func(reports []wire.Report) {
+			for _, report := range reports {
+				confirmed[report.Slot] = confirmed[report.Slot] || report.Height == height
+			}
+		})
+		w.await(wave.Every+time.Second/2-after/2, "the reports", func() bool {
+			return !slices.ContainsFunc(vans, func(s *site) bool { return !confirmed[s.credential().Slot] })
+		})
+	}
+}
