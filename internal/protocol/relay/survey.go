@@ -144,14 +144,22 @@ func (r *Relay) startAfresh(closes func(*tie) bool) {
 // does not show that the machine can ask anyone: it may have no way out, or the datagram may have lain in its socket.
 func (r *Relay) Answered(sentAt time.Duration) {
 	if r.survey != nil && sentAt >= r.survey.since {
-		r.startSurvey()
+		r.timeSurvey(r.survey)
 	}
 }
 
-// startSurvey follows reaching any node. Until then the machine may have had no network, and so has asked nobody.
+// startSurvey follows a message on any link. What a doubted link brings at first, before its echo, may have lain in its socket.
 func (r *Relay) startSurvey() {
 	s := r.survey
-	if s == nil || s.begun {
+	fresh := func(t *tie) bool { return t.opened && !slices.Contains(s.doubted, t) }
+	if s != nil && !s.begun && (len(s.echoed) > 0 || r.env.Uptime()-s.since >= hedge || slices.ContainsFunc(r.ties, fresh)) {
+		r.timeSurvey(s)
+	}
+}
+
+// timeSurvey follows reaching any node. Until then the machine may have had no network, and so has asked nobody.
+func (r *Relay) timeSurvey(s *survey) {
+	if s.begun {
 		return
 	}
 	s.begun, s.until = true, r.env.Uptime()+surveyLimit

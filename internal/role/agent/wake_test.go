@@ -224,3 +224,30 @@ func TestAnOverloadedServerThatStallsSendsNoCallerToALink(t *testing.T) {
 		t.Errorf("%d calls were in time, and %d links were opened", served, c.links)
 	}
 }
+
+// ledgerman-6. A block has reached the sleeper's socket before its network went.
+func TestMA4OldDataInASocketDoesNotStartTheTimeForAnswers(t *testing.T) {
+	t.Parallel()
+	for _, sleep := range []time.Duration{time.Second, 6 * time.Second} {
+		f := newFleet(t, 1, 4)
+		m, thief := f.machines[3], f.enrol(0, "south", 1)[0]
+		f.awaitHead(f.machines...)
+		f.world.Run(5 * time.Second)
+		m.node.Pause()
+		f.churn(1)
+		f.world.Run(sleep)
+		f.world.Partition([]*sim.Node{m.node, thief.node}, []*sim.Node{f.machines[0].node, f.machines[1].node, f.machines[2].node, f.replica})
+		f.commit(f.net.Revoke(0, thief.keys))
+		f.world.Run(time.Second)
+		f.world.Isolate(m.node)
+		m.node.Resume()
+		f.world.Run(3300 * time.Millisecond)
+		f.world.Heal()
+		f.world.Isolate(m.node, thief.node)
+		f.world.After(time.Second, func() {
+			f.world.Heal()
+			f.world.Isolate(thief.node)
+		})
+		f.mute(thief, m)
+	}
+}
