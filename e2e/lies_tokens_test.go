@@ -69,7 +69,7 @@ func (s *siege) joinWith(token, name string) <-chan error {
 	node, outcome := s.NewNode(home.Agent, name), make(chan error, 1)
 	s.start(name)
 	go func() {
-		_, err := node.Run(s.ctx, token, "join", "--name", name)
+		_, err := node.Run(s.ctx, token, "join", "--name", name, "--timeout", "5m") // it waits through a whole recovery
 		outcome <- err
 	}()
 	return outcome
