@@ -81,3 +81,71 @@ Each of these was changed because it failed, and has had no second reader.
 | `stale_signer_revoke` | The repeated name now exits with 3, as doubts-11 requires, and the machine is revoked by its identity. |
 | Two tests of `cli/repeats_test.go` | Their stand-in no longer lists members as revoked. The assertions are the same. |
 | `TestUP5AnOrderThatAnOldAgentHolds…` | It waits 2 s before the absent signer returns, as `denial_left_over` does. |
+
+## The speed work
+
+These verdicts are a second reader's, who made none of the changes, and are model-labelled. They cover each change to an existing test, script, checker or harness from e255270e to 0c498c00. They come from reading alone. Added tests, moved tests, and edits that only follow a new name or signature are left out.
+
+### Weaker without good reason
+
+| Test | How | What would restore it |
+|---|---|---|
+| `TestV5TwoMachinesThatRotatedAboveTheirHeadsNeedNoThird` | Its case "one rotated" failed P6 in the common ending, which can take the servers away. Now both cases wait for recovery before that ending. The two must still talk with no third. The limit behind the failure was already a known issue, and now has an expected failure, but only for one rotated machine. | Mend the gate, and delete the wait. (Since this reading, only "one rotated" waits.) |
+| `TestW3ABusyMachineIsNoSourceAndDoesLittleForEachCaller` | The old limits did contradict the 19 callers that may be served. But those now have no limit of frames, and 128 KiB each for a copy of 86 KB. The most in all rises from 1,264 to 3,392 KiB. The other callers keep their limits. | Limit a served caller's frames, and its bytes to a copy and 16 KiB. |
+| `TestASilentCalleeIsCalledAgainAndNeverDialled` | It failed when the stale caller's search for news drew a relay's agent port. Its workload got a block every 5 s, so it no longer has a stale caller. The limits stay. | Take the blocks out, and leave only the search's links out of the count. |
+| `TestEveryRuleForWhatArrivesActsBeforeFragmentsAreJoined` | It skips empty chains, and so the new `fence-tracked`. When the lease is the mesh address, that chain has a rule which acts after the joining. An early rule drops fragments then, but this test does not build that case, and porch-12's script sends no fragment. | Add that lease as a case, and require the early drop. |
+| `TestAnOrphanMissesNoneOfARunOfDenialsAndShoutsStayFew` | It is new in this work. When one seed gave 14 shouts, its bound went from 13 to 20. | Use 14, or derive the bound from the shouts that other depots prompt. |
+
+### Weaker, following a deliberate change
+
+| Test | What changed in the product | How |
+|---|---|---|
+| `TestNoPacketIsLostWhileAPairLeavesItsCircuit`, `TestAPairThatMetOnACircuitGoesDirectWithoutANewSession` (deleted) | A new caller no longer moves a pair off the circuit on which it met. | Old callers still do. `TestAnOldCallerMovesItsPeerOffACircuit…` checks their move to UDP in one session, but counts no lost packets and never goes direct. |
+| `TestABusyCalleeIsCalledAgainAndNotDialled`, now `…NeverDialled` | A busy callee is never dialled. | It required a link after 5 to 10 s. It now forbids one for a minute, and bounds the copies. |
+| `TestACallThatWaitsAtARelayOutlivesASecondRotation` | Calls turn to links later. | Its set-up waits 3 s for the circuit, not 2. Its limit of 2 s stays. |
+| `TestNoWishIsFulfilledWhileAnApprovedAmendmentWaits` (deleted) | A barrier replaces the refusal. | `TestABarrierEndsOnlyTheProposalsThatWouldUndoAWish` checks the outcome in eight cases. The refusal also held under a leader of 0.10.0, and the barrier does not. |
+| `TestBallotsForOneDepotNeverAddUpToMoreThanItsRate` | The longest silent no longer goes first (life-9). | It drops that order. It keeps the count, and adds that signers agree and that every machine has a turn. |
+| `FuzzChecksums`, `BenchmarkCatchingUp`, half of `TestChangesLeadFromAnOlderRosterToANewerOne`, one of `accesstest.Questions` (deleted) | The fetch by checksums is gone. | They went with the code. |
+
+### As strict
+
+| Test | How |
+|---|---|
+| `TestG4AReleaseEndsWhatAThiefHasShownEachNode` | It failed by a race. The first signer now hears the replica before the machines start, which is the order that its result assumed. No assertion changed. |
+| `TestAfterProbesWaits…` (deleted) | `TestDenialsGoFirstAndCallsLast` checks the order of the lanes that replace it. |
+| `TestACallerThatIsToldBusy…`, `TestACalleeThatIsBehind…`, `TestACallForAForgottenFingerprint…`, `TestACalleesWishForALink…` | They follow the call's new states. Their counts and times stay. |
+| Two floods of `e2e/badinput`, and `FuzzChanges` | They use the messages that remain. The request still asks for every entry of its pages. |
+| `TestG3OnlyAHoldersOwnAnswer…` | It expects `Hold`, which the daemon used to set. |
+| `TestAHandheldIsExcusedForOneSecondAfterItRoams`, `TestTheLastMachinesTimeIsDivided…` | Their fixtures follow the lab's checker. The expected figures stay. |
+
+### Stricter
+
+| Test | How |
+|---|---|
+| `TestAFirstCallIsQuickAtASite…`, `TestASmallDepotIsCallableSoon…`, `TestA6ASiteThatIsCutOff…` | They are no longer expected failures. The second tries six moments. |
+| `TestAWaitAcceptsOnlyTheStatedShare…` | An unreached machine that is cut off must now fail the wait. |
+| `TestP2AMachineIsStale…` | It runs for 800 s, not 80. |
+| `TestAStepOfTheServersClocks…`, `TestWithoutAPolicy…`, `TestADeskPrefers…`, `TestA4TheCalleeCounts…`, `field/lease-at-own-address-ends-dns`, `names/names-fail-without-a-route` | They have more cases or assertions. |
+| `relays/overloaded-relays-answer-nobody` | With the stall, the relays get 60% of the time that they need, not 150%. The case is still open. |
+| `e2e/outside/cases` | Rows went from open to fixed, and none went back or was deleted. |
+
+### The lab, the simulation and the loads
+
+No scenario changed, and no limit of the lab.
+
+| Change | Does it favour the product? |
+|---|---|
+| A link's dialler acts out the delay of a relay's site. | The delays are the same. But by its commit, the wires took a third of a relay's processor time. So part of a relay's gain over earlier runs is the lab's. |
+| The checker counts roamers among the machines that must prove themselves after settling. | Hardly. It is stricter in a small fleet. At full size roamers now fill part of the 5,000, and a run had failed with 4,728 others. The machines that are tried are the same. |
+| The conductor repeats a refused request for tokens. | Only in the set-up, where a signer's refusal no longer fails the run. |
+| The trace credits a burst's first datagram, and a relay's delay is billed once. | No. They only divide a time among its causes, so that division is not comparable with earlier runs. |
+| The simulation has a host's three lanes. | A little. Its denials always go first, where a host lets other work in after 100 ms. So it cannot show a denial that waits in a long flood. |
+| The simulation remembers what calls overdraw. | Perhaps. That was added when `TestAnOverloadedServerPartsWithSilentPeers…` failed. A host takes a call after each round and keeps no debt, so the simulation can give other work more time. |
+| A simulated frame no longer passes its link's opening. | No. A real link cannot lose a frame that way. |
+| `oneCore`, in the agent's tests of overload, charges when the relay reads its clock. | No. The cost is the same, and a real clock would show it too. |
+| `bench/crowd` pauses 1 to 2 s after "busy". | It eases a rush, but real callers now do the same. Part of a gain under overload is the callers'. |
+| `hold` and `rotation-drops-every-caller` give the crowd all spare cores. | Not the server, which keeps its four. But a faster crowd can shorten a restart, so compare only runs of one script. |
+
+### Changed after that reading
+
+`TestG1NoSubmissionFromBeforeARecovery…` failed on a loaded host because its intruder's `join` gave up after 30 s, before the recovery through which it waits had ended. That command now has five minutes. No assertion changed, and nobody else has read this change.

@@ -386,3 +386,87 @@ The cluster is that of the last measurement of 0.10.0: 44 hosts of 8 cores for t
 
 In the first run the relays had collapsed before the load began, with their loops four fifths idle. Is it their hosts' network that is full, and with which messages?
 One host cannot say, since loopback has no such limit. Three relays with 4,000 handhelds have as many links as six with 10,000, so 8,000 machines on seven hosts are enough. That build counts messages and dials.
+The same small cluster then tried the flood and a slow host, which are cheaper there.
+
+These are all the runs, in order. "Stolen" is the other tenants' share of the machines' hosts: the mean, and the worst two. No run broke P1, P3, P4, P5 or P7. A first attempt at the first run ended in the lab's set-up, which did not repeat a refused request for tokens.
+
+| Scenario | Commit | Stolen | `enforced_ms` p50 | p99 | max | First calls, p99 | Late, of about 232,000 | P2 |
+|---|---|---|---|---|---|---|---|---|
+| `firm-shift` | e255270e, before the speed work | 8%; 31, 30 | 92 | 8,585 | 47,874 | 4,227 | **56,695** | **broken** |
+| `firm-shift` | 84e0c541 | 2%; 7, 5 | 79 | 490 | 5,206 | 2,933 | **503** | held |
+| `firm-shift` | f5b23328 | 13%; 55, 41 | 96 | 2,875 | 36,897 | 5,763 | **5,079** | **broken** |
+| `firm-peak` | f5b23328 | 9%; 40, 39 | 73 | 396 | 4,899 | 1,753 | **281** | held |
+| `firm-shift` with 18 relays, three to a host | f5b23328 | 10%; 39, 30 | 93 | 739 | 25,117 | 3,840 | **1,820** | held |
+| `firm-shift` | f32a3c0f | 2%; 7, 6 | 73 | 724 | 7,111 | 2,454 | **485** | held |
+| `firm-peak` | f32a3c0f | 1%; 14, 7 | 61 | 206 | 770 | 911 | none | held |
+| `firm-day` | f32a3c0f | 0%; 6, 2 | 55 | 88 | 133 | 996 | none of 30,054 | held |
+
+Rows of one commit ran on one set of hosts. **The last set was far quieter than those on which 0.10.0 ran, so part of the gain in calm is the hosts'.** The first two rows were profiled, and the second counted messages.
+The hosts' clocks agreed within 11 ms, and mostly far better. Each run that had late calls also failed the check of the record, for a transfer that had not begun at its revocation, or for [a fault of the lab](bugs/bug-lab-fails-every-full-shift.md).
+
+| Smaller cluster, 8,000 machines | Commit | `enforced_ms` p50 | p99 | max | Late | P2 |
+|---|---|---|---|---|---|---|
+| Half of the shift: 4,000 handhelds on three relays. One host happened to be slow. | e255270e | 133 | 37,421 | 104,727 | **8,819** of 73,666 | **broken** |
+| The same on other hosts | 24fa221b | 105 | 345 | 1,227 | **78** of 74,225 | held |
+| The same with nine relays, and one host held to a quarter of the time that it needs | about aec95546 | 90 | 56,066 | 96,207 | **7,669** of 72,355 | **broken** |
+| `firm-flood` | The same | 244 | 2,818 | 6,742 | **114** of 15,612 | held |
+
+In the third of those, 7 of 54,795 calls between the other hosts were late. That host was meant to have half of its time, and got less by a mistake in the set-up.
+
+### What the runs showed
+
+| Finding | How it showed | What was done |
+|---|---|---|
+| The first fixes had made the shift worse. | Nine calls in ten into a NAT failed from the first second, with the relays' loops 20% busy. | [A relay opened one request in each round of its loop](bugs/bug-busy-relay-opens-one-request-a-round.md). |
+| A relay is limited by its host's packets, and not by its loop. | A host of 3 cores was 80% full at about 15,000 packets out and 11,000 in a second. The kernel and the virtual network took over half of that. | [Fewer marks and rings](relays-that-scale.md), and [denials in turns](denials-first.md). |
+| The lab took a third of a relay's process. | Emulating the relay's own delay cost four goroutines for each link. | The dialler now acts that delay out. **This gain is the lab's,** and is in every run from 24fa221b on. It was not measured apart from the relays' repair. |
+| A starved host stayed down after the load. | Its machines took each delay for a sleep, and dialled all their links again. | [They ask for an echo first](bugs/bug-starved-machines-redial-after-each-gap.md). |
+
+The changes were not measured one by one at this size.
+
+### The table for f32a3c0f
+
+| Phase of a revocation: half; 90%; 99%; last | `firm-day` | `firm-peak` | `firm-shift` |
+|---|---|---|---|
+| **The limit** | 30; 45; 51; 54 | 28; 46; 53; 54 | 31; 51; 66; 74 |
+| Signed and first sent | 1; 4; 7; 7 | 1; 33; 33; 33 | 0; 28; 28; 28 |
+| Reached the depot | 47; 64; 70; 82 | 48; 81; 113; 233 | 60; 188; 721; 7,111 |
+| Reached the machine | 54; 74; 87; 133 | 60; 109; 197; 770 | 72; 192; 722; 7,111 |
+| **On disk (`enforced_ms`)** | 55; 74; 88; 133 | 61; 114; 206; 770 | 73; 194; 724; 7,111 |
+| Sealed | 166; 187; 268; 268 | 219; 402; 912; 936 | 239; 515; 1,260; 1,327 |
+| Sealed head stored | 2,247; 3,959; 4,542; 4,862 | 2,078; 3,988; 4,596; 10,625 | 2,051; 4,231; 12,796; 27,181 |
+
+| Mean time of the first 90%; of the last 1% | `firm-day` | `firm-peak` | `firm-shift` |
+|---|---|---|---|
+| The network's delay | 38.2; 53.7 | 38.1; 43.8 | 38.7; 55.4 |
+| The order, approvals and signing | 1.8; 2.4 | 2.8; 29.1 | 7.5; 6.2 |
+| Computing: verifying and enforcing | 0.3; 0.3 | 0.3; 2.0 | 0.4; 0.7 |
+| Sending to other machines | 3.1; 5.1 | 3.8; 12.3 | 5.2; 37.8 |
+| Disk, with its hand-overs | 0.2; 1.9 | 0.8; 15.8 | 1.2; 0.8 |
+| Waiting for a processor | 4.5; 23.0 | 8.6; 110.2 | 9.3; 9.1 |
+| Waiting for the depot's line | 0.2; 0.2 | 0.2; 0.7 | 0.3; 0.0 |
+| Waiting in the real sockets and network | 4.0; 6.2 | 4.8; 35.4 | 14.2; 990.8 |
+| Waiting for a repair, a shout, a replica or the block | 0.0; 0.0 | 0.3; 15.8 | 1.2; 116.5 |
+
+| First calls: typical; slowest 1% | `firm-day` | `firm-peak` | `firm-shift` |
+|---|---|---|---|
+| The limit: two round trips | 135; 296 | 122; 284 | 138; 353 |
+| Contact made | 134; 758 | 125; 626 | 137; 1,867 |
+| Reply back | 261; 996 | 245; 904 | 273; 2,429 |
+
+**Why the last ones were last.** In calm they were the furthest away. At the peak two thirds of them waited for a processor, which 114 machines share, most of all for the burst of 20 revocations. In the shift they were handhelds, whose copies waited in the network of a relay's host.
+
+### What stands in the way
+
+| Obstacle | Measurement |
+|---|---|
+| A change of rules sends every handheld its blocks at once, and a resting one lacks up to 23 s of them. Calls and denials queue behind those bytes. | 341 of the shift's late calls were due in the 5 s after that change, with two relays frozen. Relays sent 12 to 18 MB of blocks a second even before it. The cause is inferred from the time and from those counts. Pacing that wave was not tried. |
+| Each handheld gets each denial on three links. | 9,000 frames a second at each relay. Wired machines had a p99 of 159 ms in the shift, and handhelds 1,396. On 84e0c541, before the spare copies were spread out, handhelds had a median of 214 and a p99 of 642, against 169 and 1,396 after. |
+| A host that loses half of its time breaks P2 for its own machines. | With 55% stolen, some machines read a denial's datagram 30 s late. Why denials did not go first there was not traced. Three quarters of the late calls had an end on the three worst hosts, but 1,275 of 194,219 between the others were late too. |
+| The way through a relay, and the lab's crowding | In calm the median is 1.8 times the limit and p99 1.7 times. The network's delay is 38 ms of an ordinary sample against 30 direct, and waits for a processor and for sockets are 9. |
+
+### Wrong guesses
+
+- The relays' collapse was first put down to their hosts' packet rate alone. That is their limit now, but the collapse was the size of a batch.
+- Depots that broke P2 in the smaller run seemed to have too many handhelds among their first ranks. They were all on the one slow host.
+- A test of 6 s with half of each host's cores busy showed no stolen time anywhere, so it cannot pick quiet hosts.

@@ -960,3 +960,5 @@ An entry may cover several finds that have one cause.
 | tiller-7 | [A wait passed while a suspended depot talked to the thief](bug-tiller-7-wait-passes-a-suspended-depot.md) |
 | tiller-8 | [A desk held a revocation back while there was no quorum](bug-tiller-8-desk-waits-for-a-quorum.md) |
 | tiller-9 | [An earlier proposal undid a repeated retag](bug-tiller-9-proposal-undoes-a-repeated-retag.md) |
+| ledgerman-6 | [ledgerman-6 A machine that woke before its network let a revoked caller in](bug-ledgerman-6-old-data-starts-the-survey.md) |
+| ledgerman-9 | [ledgerman-9 `revoke --wait` took 4 s beside awake handhelds](bug-ledgerman-9-wait-takes-seconds-beside-handhelds.md) |

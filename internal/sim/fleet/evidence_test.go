@@ -250,9 +250,10 @@ func TestV5TwoMachinesThatRotatedAboveTheirHeadsNeedNoThird(t *testing.T) {
 		if f.oneIn(2) {
 			a, b = b, a
 		}
-		f.mustTalk("V5", a, b)
-		f.repairAll() // the next test has what follows if the servers go before the rosters are whole
-		f.await("P2", f.recovered)
+		if f.mustTalk("V5", a, b); which == "one rotated" { // the next test has what follows if the servers go before the rosters are whole
+			f.repairAll()
+			f.await("P2", f.recovered)
+		}
 	})
 }
 
