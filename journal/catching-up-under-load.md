@@ -26,6 +26,8 @@ The host's load was 50 to 270 on 32 cores, and the same build gave 9 and 1,399 l
 |---|---|---|---|---|
 | 0.10.0 | 265; 448; 160 | 262; 441; 156 | 9.6; 9.5; 10.1 | 2,907; 2,481; 2,396 |
 | 0608ffe2 | **1,190; 1,188; 738** | 1,158; 1,137; 702 | 9.5; 7.7; 7.3 | 2,478; 2,250; 2,476 |
+| 0.10.0, in a second comparison | 830; 33; 681 | 829; 28; 675 | 10.4; 7.4; 8.9 | |
+| 04e54a9f, with the change below | **1,257; 2,348; 972** | 1,217; 2,129; 863 | 9.2; 12.9; 9.7 | |
 
 That server is in a depot that returns, and the late calls are due in the next 9 s. The small scenario does not cut its busiest machine, which is why the traces missed it.
 
@@ -40,6 +42,8 @@ A small run was then made to cut that machine's depot, with about 38 calls a sec
 
 **What stands in the way.** Until it is whole, the server admitted about 10 callers a second in that run. Each needs its page at the gate's head, and the gate moves only with the pages of all live peers.
 At full size, 43 to 62% of the late calls had made contact within 4 s, and then waited for their first reply. On 0.10.0 under 5% had. That wait is not traced.
+In the second comparison the server finished 14 to 48 calls a second from 80 to 87 s, of 215 offered, where 0.10.0 finished 88 to 196. In one run its roster was whole at 81.7 s, and 1,049 late callers had made contact within 4 s and then waited about 6 s.
+So the roster does not explain it. Two suspects, from reading: a Confirm that comes during the survey after a stall is refused and not held, and `AddPeer` no longer holds the loop back while WireGuard's backlog is long.
 
 The design that would end the need for pages is to take the changed entries as evidence. A hundred of them are the bytes of one page, and prove every slot at once.
 It would also let in the honest peer that is further behind. It needs a new stored form of evidence, and was not built.

@@ -962,3 +962,4 @@ An entry may cover several finds that have one cause.
 | tiller-9 | [An earlier proposal undid a repeated retag](bug-tiller-9-proposal-undoes-a-repeated-retag.md) |
 | ledgerman-6 | [ledgerman-6 A machine that woke before its network let a revoked caller in](bug-ledgerman-6-old-data-starts-the-survey.md) |
 | ledgerman-9 | [ledgerman-9 `revoke --wait` took 4 s beside awake handhelds](bug-ledgerman-9-wait-takes-seconds-beside-handhelds.md) |
+| | [An empty answer let restored servers seal a rival block](bug-sim-empty-front-lets-restored-servers-fork.md) |
