@@ -7,7 +7,7 @@ This release only fixes bugs. [Known issues](../docs/known-issues.md) describes 
 
 | Source | Finds | Fixed | Open |
 |---|---|---|---|
-| The testing of 0.10.0 | 142 | 133 | 9 |
+| The testing of 0.10.0 | 142 | 132 | 10 |
 | New testing of parts that the fixes had not reached (plug, ballot, chores) | 38 | 37 | 1 |
 | Testing of the fixes (porch, quorum, drowsy, tiller) | 33 | 30 | 3 |
 | Testing of the speed work and the later fixes (switchboard, ledgerman) | 18 | 15 | 3 |
@@ -61,7 +61,7 @@ TIMER
 - **Restored servers can stay split** if they seal a block just as a lost branch returns: 11 of 200 simulated runs, and on 0.10.0 too. Starting them with empty stores healed all 11.
 - **limits-1 and limits-2** pass on quiet cores, but not every time on a crowded host. After a stall in a threefold overload, relays answer nobody for about 8 s.
 - **Read, with [no fix tried](left-open-on-the-servers.md):** ballot-13, quorum-7, operator-2, doubts-18, filter-2 and filter-9. So are porch-8, porch-10, roam-10, ledgerman-7 and -8, and switchboard-9.
-- **Fixed only in part.** stores-1: an agent of 0.9.1 that was revoked after the switch. doubts-17: a signer of 0.9.1 that was off during the last step. filter-1: an agent's restart. chores-9, stores-3, life-12, plug-3, filter-18 and ledgerman-6 have remainders in their entries. life-5 and life-6 pass because their promise was withdrawn: such machines stay in, and are named.
+- **Fixed only in part.** stores-1: an agent of 0.9.1 that was revoked after the switch. doubts-17: a signer of 0.9.1 that was off during the last step. filter-1: an agent's restart. roam-6: the handheld sometimes still logs the carrier's address. chores-9, stores-3, life-12, plug-3, filter-18 and ledgerman-6 have remainders in their entries. life-5 and life-6 pass because their promise was withdrawn: such machines stay in, and are named.
 - **The contact on links is not deleted.** Both old releases need it, and two new agents use it as a last resort. Without that, testing found pairs that were locked out.
 - **Not reached:** most contradictions of the manual, and the churn of dials to handhelds that hold a rank in a depot's tree.
 
