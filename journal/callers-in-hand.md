@@ -6,7 +6,8 @@
 
 ## Results
 
-**The rate and the restart still miss their targets, and there is no figure from a quiet host.** One comparison on a separate 32-core VM ran three loads side by side, with more steps for the new version. Each of its three runs passed a limit of 100 s and printed nothing. The extra steps are the likely cause, but that was not shown.
+**The rate and the restart still miss their targets.** On a quiet host, alternately, 6b1af889 served 2,313, 2,250 and 2,486 callers a second, against 1,485, 1,999 and 1,897 for 0.10.0. [Performance](../docs/performance.md#one-busy-server) has the restart and the overload.
+An earlier comparison on a separate 32-core VM ran three loads side by side, with more steps for the new version. Each of its three runs passed a limit of 100 s and printed nothing. The extra steps are the likely cause, but that was not shown.
 0.10.0 served 1,138 to 1,599 callers a second there, and restarted in 14.5 to 17.5 s, with much stolen time.
 
 These are from a VM with a load average of 100 to 340 on 32 cores, where the server got about half of its cores.

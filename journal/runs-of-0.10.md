@@ -126,3 +126,16 @@ jq '.fleet.running = 4000 | .fleet.data_centre = 10 | .load.peer_exchanges_per_s
 | | 2af01473 | 94, 97, 99 | 422, 424, 408 | 1,167; 1,224; 1,463 | 1,721; 2,038; 1,988 | **8, 11, 11** | 225, 232, 231 | 4, 5, 8 |
 
 Each peak of 0.9.1 also lacked one or two samples. `firm-shift-fifth` and `depots-reconnect` were to follow, and there was no time for them.
+
+## The release's comparison with 0.9.1
+
+The manual of 0.10.0 had these, run alternately on 32 EPYC cores.
+
+| Scenario | Version | `enforced_ms` p99 | max | Late | Processor time of a machine |
+|---|---|---|---|---|---|
+| `firm-day-fifth` | 0.10.0 | 116, 126, 107 | 154, 185, 133 | none | 49, 46, 45 |
+| | 0.9.1 | 97, 99, 97 | 113, 111, 109 | none | 38, 39, 38 |
+| `firm-peak-fifth` | 0.10.0 | 422, 424, 408 | 1,167; 1,224; 1,463 | 8, 11, 11 | 225, 232, 231 |
+| | 0.9.1 | 404, 396, 411 | 14,918; 13,181; 14,311 | 220, 153, 210 | 211, 202, 212 |
+| `failover-quarter` | 0.10.0 | 205, 196, 237 | 424, 564, 619 | none | 67, 68, 73 |
+| | 0.9.1 | 206, 184, 187 | 418, 372, 355 | none | 68, 64, 67 |

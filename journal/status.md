@@ -35,11 +35,11 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 
 ## Speed
 
-[Where the time goes](where-the-time-goes.md#0101-at-full-size) has every run at full size. Each figure is of one run, where the targets ask for three. The quiet hosts were quieter than those of 0.10.0's runs.
+[Where the time goes](where-the-time-goes.md#0101-at-full-size) has every run at full size. Each figure at that size is of one run, where the targets ask for three. **Run alternately on one host, the calm day is no faster than on 0.10.0, so most of its gain at full size is from quieter hosts.**
 
 | Work | 0.10.0 | Now | Target | |
 |---|---|---|---|---|
-| `firm-day`, p99 | 167 ms | 88 | 110 | Met |
+| `firm-day`, p99 | 167 ms | 88 | 110 | Met, on quiet hosts |
 | `firm-peak`: p99; max; late | 249; 1,456; 1 | 206; 770; none | 200; 1,000; none | Nearly met |
 | The same with two hosts that lose two fifths | 40,221 late, P2 broken, in a harder mix | 281 late, P2 held | None late between the others | Missed |
 | `firm-shift`, late | 14,902, P2 broken | 485; on crowded hosts 5,079, P2 broken | None | Missed |
@@ -47,7 +47,11 @@ No rule and no format of the log has changed. Voters refuse two more kinds of bl
 | `depots-reconnect`, late, alternately | 830; 33; 681 | **1,257; 2,348; 972** | None | **Worse** |
 | 20 revocations a second | P2 broken at full size | P2 held with 8,000 machines | P2 holds | Met |
 | A relay's links to depots, with 6, 18 and 64 relays, simulated | The same for any number | 110; 58; 26 | They fall | Met |
-TIMER
+| `firm-day-fifth`, p99, alternately | 113; 105; 109 | 106; 113; 105 | Under 0.9.1's 97 | Missed |
+| `firm-peak-fifth`, late, alternately | 32; 37; 30 | 1; 16; 9 | None | Missed |
+| A server's new callers a second, alternately | 1,485; 1,999; 1,897 | 2,313; 2,250; 2,486 | 4,000 | Missed |
+| The share of that in a threefold overload | 92 to 106% | 87 to 89% | 90% | Missed |
+| Its restart with 20,000 callers, alternately | 14.3; 13.5; 10.1 s | 10.0; 10.4; 9.3 | 5 | Missed |
 
 `firm-shift-fifth`, `firm-tenfold`, the brief's three failures and a fleet at three times its load were not run.
 
@@ -86,4 +90,5 @@ TIMER
 - The reports' own scripts of wild-1, -2, -4, -6 and -7 and filter-5, -6 and -7 stop in their set-up, which needs short names or names over TCP. Those in `e2e/outside` replace them.
 - Of the tests that 0.10.0 saw fail now and then (Q105, Q107, Q108), only `TestG1NoSubmission…` has a known cause, which is mended. Several simulated tests still depend on their draws: `TestW2NoWord…`, `TestADepotThatLosesHalf…` (it misses 1 seed in 8) and `TestAServerAtThreeTimes…`, which has no margin behind NAT.
 - At a load of over 100 on 32 cores, two more tests failed once. `TestUP1WhatOlder…` has a first call that takes up to 4.6 s of its 5, as it did before the speed work. `TestARunWithLoss…` had four late calls, which were not traced, and then passed four times.
+- The last full `.ci/run`, on 6b1af889, failed only roam-6's script, whose row is now open. Later commits change only that row, one simulated test and documents. The scripts of the newest fixes then passed three more times, side by side, but for drowsy-4's long one.
 - An expected failure that stops in its set-up still fails nothing.

@@ -401,7 +401,7 @@ These are all the runs, in order. "Stolen" is the other tenants' share of the ma
 | `firm-peak` | f32a3c0f | 1%; 14, 7 | 61 | 206 | 770 | 911 | none | held |
 | `firm-day` | f32a3c0f | 0%; 6, 2 | 55 | 88 | 133 | 996 | none of 30,054 | held |
 
-Rows of one commit ran on one set of hosts. **The last set was far quieter than those on which 0.10.0 ran, so part of the gain in calm is the hosts'.** The first two rows were profiled, and the second counted messages.
+Rows of one commit ran on one set of hosts. **The last set was far quieter than those on which 0.10.0 ran, and most of the gain in calm is the hosts':** run alternately on one host, `firm-day-fifth` had a p99 of 106, 113 and 105, against 113, 105 and 109 for 0.10.0. The first two rows were profiled, and the second counted messages.
 The hosts' clocks agreed within 11 ms, and mostly far better. Each run that had late calls also failed the check of the record, for a transfer that had not begun at its revocation, or for [a fault of the lab](bugs/bug-lab-fails-every-full-shift.md).
 
 | Smaller cluster, 8,000 machines | Commit | `enforced_ms` p50 | p99 | max | Late | P2 |
