@@ -8,6 +8,6 @@
 
 **Fix.** It remembers the address that it has left, and takes the loss of that for a new network.
 
-**Still open.** In one of about four runs it became mobile, and had logged one block all the same. Probably it submits the move while it still has both addresses; that was not traced.
+**Still open.** In two of four runs it became mobile, and had logged one block all the same. Probably it submits the move while it still has both addresses; that was not traced.
 
 **Test.** `field/handover-leaves-handheld-settled`.
